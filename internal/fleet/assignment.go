@@ -56,8 +56,11 @@ func (m *Mover) runFirstSync(ctx context.Context) error {
 	}
 	o.firstSyncAt.CompareAndSwap(nil, new(m.node.GetCellTime()))
 	// An instance that is not registered has nobody to ask, or learns everything from its registration.
-	if o.isRegistered(m.getState()) && !m.askFleet(ctx) && m.node.GetCellTime().Sub(*o.firstSyncAt.Load()).Abs() < firstSyncTimeout {
-		return fmt.Errorf("%w: the node has just started, and no other cell has answered it", ErrUnavailable)
+	if o.isRegistered(m.getState()) && !m.askFleet(ctx) {
+		if m.node.GetCellTime().Sub(*o.firstSyncAt.Load()).Abs() < firstSyncTimeout {
+			return fmt.Errorf("%w: the node has just started, and no other cell has answered it", ErrUnavailable)
+		}
+		_ = m.askOtherCells(ctx) // A task repeats it.
 	}
 	o.awaitsFirstSync.Store(false)
 	return nil

@@ -27,6 +27,7 @@ type attachmentDigest struct {
 	// IsIgnored is set by a cell that keeps no attachments, because it lacks feature.Attachments.
 	IsIgnored bool
 	Buckets   [attachmentBucketCount]uint64
+	Checksum  checksum
 }
 
 func computeAttachmentDigest(s *state) attachmentDigest {
@@ -34,17 +35,16 @@ func computeAttachmentDigest(s *state) attachmentDigest {
 	digest := attachmentDigest{IsIgnored: s.Authority.Key == "" && s.Revision > 0}
 	for name, attachment := range s.Attachments {
 		digest.Buckets[selectBucket(name)%attachmentBucketCount] += xxh3.HashStringSeed(attachment.Epoch, uint64(attachment.Version))
+		digest.Checksum.addEntry(attachment.Epoch, uint64(attachment.Version))
 	}
 	return digest
 }
 
-func (d *attachmentDigest) listDifferentBuckets(other *attachmentDigest) (buckets []int) {
-	for bucket := range d.Buckets {
-		if d.Buckets[bucket] != other.Buckets[bucket] && !d.IsIgnored && !other.IsIgnored {
-			buckets = append(buckets, bucket)
-		}
+func (d *attachmentDigest) listDifferentBuckets(other *attachmentDigest) []int {
+	if d.IsIgnored || other.IsIgnored {
+		return nil
 	}
-	return buckets
+	return listDifferentHashes(d.Buckets[:], other.Buckets[:], d.Checksum, other.Checksum)
 }
 
 func (a attachments) selectBuckets(buckets []int) attachments {

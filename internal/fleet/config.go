@@ -109,6 +109,9 @@ func (m *Mover) ShareConfig(ctx context.Context, settings *config.Config, expect
 
 // publishConfig fails unless the directory then has shared.
 func (m *Mover) publishConfig(ctx context.Context, shared sharedConfig) error {
+	if err := m.checkConfigVersion(ctx, shared.Document); err != nil {
+		return err
+	}
 	update := Update{Sender: m.ownership.getIdentity(), Config: shared}
 	if err := m.cells.SendUpdate(ctx, m.getDirectory(), update); err != nil {
 		return err

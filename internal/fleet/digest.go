@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"fmt"
 	"maps"
+	"slices"
 
 	"github.com/zeebo/xxh3"
 
@@ -19,16 +20,40 @@ const bucketCount = 256
 type Digest struct {
 	ConfigRevision uint64
 	Buckets        [bucketCount]uint64
-	// Attachments comes last, because the digest of release 0.2.0 ends before it.
+	// The digest of release 0.2.0 ends before Attachments, and that of release 0.3.0 before its Checksum.
 	Attachments attachmentDigest
+	Checksum    checksum
+}
+
+// checksum covers the entries of all buckets, or is 0 if the caller has sent none. Two changes can cancel in a bucket, because
+// XXH3 combines a short name with its seed by XOR. Every release compares the buckets, so their hash cannot change.
+type checksum uint64
+
+func (c *checksum) addEntry(name string, number uint64) {
+	*c += checksum(xxh3.Hash(binary.LittleEndian.AppendUint64([]byte(name), number)))
+}
+
+// listDifferentHashes returns the indexes at which own and other differ, or all of them if only their checksums do.
+func listDifferentHashes(own, other []uint64, ownChecksum, otherChecksum checksum) (buckets []int) {
+	hasCancelled := ownChecksum != otherChecksum && ownChecksum != 0 && otherChecksum != 0 && slices.Equal(own, other)
+	for bucket := range own {
+		if own[bucket] != other[bucket] || hasCancelled {
+			buckets = append(buckets, bucket)
+		}
+	}
+	return buckets
 }
 
 // ParseDigest is the inverse of Digest.String. An empty text is the zero value.
 func ParseDigest(text string) (*Digest, error) {
 	digest := &Digest{}
 	encoded, err := base64.RawURLEncoding.DecodeString(text)
-	if attachmentBytes := binary.Size(digest.Attachments); len(encoded) == binary.Size(digest)-attachmentBytes {
+	switch checksumBytes := binary.Size(digest.Checksum); binary.Size(digest) - len(encoded) {
+	case binary.Size(digest.Attachments) + checksumBytes:
 		encoded, _ = binary.Append(encoded, binary.LittleEndian, attachmentDigest{IsIgnored: true})
+		encoded = append(encoded, make([]byte, checksumBytes)...)
+	case 2 * checksumBytes:
+		encoded = append(encoded, make([]byte, 2*checksumBytes)...)
 	}
 	if err == nil && text != "" {
 		_, err = binary.Decode(encoded, binary.LittleEndian, digest)
@@ -54,18 +79,14 @@ func computeDigest(s *state) *Digest {
 			seed++
 		}
 		digest.Buckets[selectBucket(name)] += xxh3.HashStringSeed(name, seed)
+		digest.Checksum.addEntry(name, seed)
 	}
 	return digest
 }
 
 // listDifferentBuckets returns the buckets in which d and other differ.
-func (d *Digest) listDifferentBuckets(other *Digest) (buckets []int) {
-	for bucket := range d.Buckets {
-		if d.Buckets[bucket] != other.Buckets[bucket] {
-			buckets = append(buckets, bucket)
-		}
-	}
-	return buckets
+func (d *Digest) listDifferentBuckets(other *Digest) []int {
+	return listDifferentHashes(d.Buckets[:], other.Buckets[:], d.Checksum, other.Checksum)
 }
 
 // selectBuckets returns the entries of moves that are in one of buckets.

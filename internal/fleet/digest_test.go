@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/to-harbor/plimsoll/api"
+	"github.com/to-harbor/plimsoll/internal/alerting/incident"
 )
 
 func TestDigestSelectsFewRecordsAndEveryChangedOne(t *testing.T) {
@@ -42,17 +43,37 @@ func TestCallerOfRelease020GetsNoAttachments(t *testing.T) {
 	require.Empty(t, own.Attachments.listDifferentBuckets(&parsed.Attachments))
 }
 
-// XXH3 combines a name of up to three bytes with its seed by XOR, so two such names can exchange their hashes.
-func TestOpenBugMovesOfTwoShortNamesCancelInTheDigest(t *testing.T) {
-	buildDigest := func(names [2]string, generation uint64) *Digest {
-		move := api.Move{Generation: generation, Done: true}
-		var copied state
-		copied.Moves = map[string]api.Move{names[0]: move, names[1]: move}
-		return computeDigest(&copied)
+// XXH3 combines a name of up to eight bytes with its seed by XOR, so two such names can exchange their hashes.
+func TestChangesOfTwoShortNamesDoNotCancelInTheDigest(t *testing.T) {
+	for _, names := range [][2]string{{"c40", "c46"}, {"lab5-au", "lab7-au"}, {"eks0-us", "eks8-us"}, {"c01", "c03"}} {
+		var digests []*Digest
+		for first := range 18 {
+			for second := range 18 {
+				copied := state{Attachments: attachments{}}
+				copied.Moves = map[string]api.Move{}
+				for index, number := range []int{first, second} {
+					copied.Moves[names[index]] = api.Move{Generation: uint64(number), Done: true}
+					copied.Attachments[names[index]] = incident.Attachment{Epoch: names[index], Version: int64(number)}
+				}
+				digest := computeDigest(&copied)
+				for _, earlier := range digests {
+					require.NotEmpty(t, digest.listDifferentBuckets(earlier), names)
+					require.NotEmpty(t, digest.Attachments.listDifferentBuckets(&earlier.Attachments), names)
+				}
+				digests = append(digests, digest)
+			}
+		}
 	}
-	names := [2]string{"c40", "c46"}
-	require.Empty(t, buildDigest(names, 14).listDifferentBuckets(buildDigest(names, 17)))
-	// Control: other generations of the same names differ.
-	require.Len(t, buildDigest(names, 14).listDifferentBuckets(buildDigest(names, 15)), 1)
-	t.Skip("expected failure")
+}
+
+func TestEqualCopyOfRelease030DiffersInNoBucket(t *testing.T) {
+	copied := state{Attachments: attachments{"a": {Epoch: "a", Version: 10}}}
+	copied.Moves = map[string]api.Move{"a": {Done: true}}
+	own := computeDigest(&copied)
+	encoded, err := base64.RawURLEncoding.DecodeString(own.String())
+	require.NoError(t, err)
+	parsed, err := ParseDigest(base64.RawURLEncoding.EncodeToString(encoded[:8+8*bucketCount+1+8*attachmentBucketCount]))
+	require.NoError(t, err)
+	require.Empty(t, own.listDifferentBuckets(parsed))
+	require.Empty(t, own.Attachments.listDifferentBuckets(&parsed.Attachments))
 }

@@ -253,6 +253,7 @@ func (m *Mover) SyncDirectory(ctx context.Context) error {
 	if err := m.mergeReport(ctx, report); err != nil {
 		return err
 	}
+	m.hasReachedDirectory.Store(true)
 	if !isRegistered {
 		if err := m.confirmCell(ctx, command{}); err != nil {
 			return err

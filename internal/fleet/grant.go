@@ -65,13 +65,20 @@ func (o *Ownership) GetTerm() uint64 {
 	return s.Authority.Grant.Term
 }
 
-// ObserveToken commits the term of text, the api.HeaderGrant of a request, if that is authentic and new to this cell.
-func (m *Mover) ObserveToken(ctx context.Context, text string) error {
+// IsNewToken reports whether text, the api.HeaderGrant of a request, is authentic and has a term that is new to this cell.
+func (m *Mover) IsNewToken(text string) bool {
 	token, isValid := membership.ParseToken(text)
-	if authority := m.getState().Authority; isValid && authority.IsNewTerm(token) && !m.node.IsTrial() {
-		return m.mergeTerms(ctx, authority.Key, map[string]uint64{token.Cell: token.Term})
+	return isValid && m.getState().Authority.IsNewTerm(token) && !m.node.IsTrial()
+}
+
+// ObserveToken commits the term of text if IsNewToken.
+func (m *Mover) ObserveToken(ctx context.Context, text string) error {
+	key := m.getState().Authority.Key
+	if !m.IsNewToken(text) {
+		return nil
 	}
-	return nil
+	token, _ := membership.ParseToken(text)
+	return m.mergeTerms(ctx, key, map[string]uint64{token.Cell: token.Term})
 }
 
 // mergeTerms commits the higher ones of terms, unless key is not this cell's.

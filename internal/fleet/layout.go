@@ -58,6 +58,9 @@ func (m *Mover) ChangeCell(ctx context.Context, name string, change api.CellChan
 		}
 		return m.setCellState(ctx, layout, &layout.Cells[index], change.State)
 	})
+	if err == nil && change.State == api.CellRemoved {
+		return m.checkRemovalCopied(ctx, name)
+	}
 	if err == nil && len(change.Servers) > 0 && name != m.ownership.cell {
 		err = m.acceptEmptyReplacement(ctx, name, change.Servers)
 	}

@@ -44,6 +44,7 @@ type Node interface {
 	CheckHistory() error
 	FindMissingSecret() string
 	GetFeatureVersion() feature.Version
+	FindFleetConfigVersion(settings *config.Config) feature.Version
 }
 
 // Mover keeps this cell in step with the directory, and runs its side of cluster moves. A move is a two-phase commit that
@@ -73,9 +74,11 @@ type Mover struct {
 	recoveryInstance recoveredInstance
 	// stateCopyCount is the number of running calls of copyState.
 	stateCopyCount atomic.Int32
+	// hasCheckedArchive is set once CheckArchive has succeeded, and hasReachedDirectory once SyncDirectory has merged a report.
+	hasCheckedArchive, hasReachedDirectory atomic.Bool
 }
 
-// MoverOptions has everything that a Mover waits for or draws, so that a simulation can run it. All but Logger and FlushArchive are required.
+// MoverOptions has everything that a Mover waits for or draws, so that a simulation can run it. All but Logger, FlushArchive and DetectSuccessor are required.
 type MoverOptions struct {
 	Node Node
 	// Ownership, Incidents and Leases must be the state machines that Node runs.
@@ -89,6 +92,8 @@ type MoverOptions struct {
 	Logger        *slog.Logger
 	// FlushArchive is archiver.Archiver.Flush.
 	FlushArchive func(ctx context.Context, timeout time.Duration) error
+	// DetectSuccessor is archiver.Archiver.DetectSuccessor.
+	DetectSuccessor func(ctx context.Context) error
 	// GetTime measures durations. CallsCellsInOrder keeps the Mover from starting goroutines.
 	GetTime           func() time.Time
 	CallsCellsInOrder bool
@@ -170,7 +175,7 @@ func (m *Mover) MoveCluster(ctx context.Context, request api.MoveRequest, expect
 		if err := m.checkTransferSize(ctx, name, move.To); err != nil {
 			return move, err
 		}
-		if err := m.cells.CopyHistory(ctx, name, HistoryRequest{Move: move, SourceID: m.node.GetCellID()}); err != nil {
+		if err := m.sendHistory(ctx, name, move); err != nil {
 			return move, err
 		}
 	}

@@ -42,6 +42,23 @@ func (m *Mover) checkListedByWitnesses(ctx context.Context, added string, cluste
 	return nil
 }
 
+// checkRemovalCopied fails until a cell that can be a witness, if the fleet has one, lists the cell removed as such. The operator
+// then stops its nodes, and a successor of the directory that has it as closed would wait for them.
+func (m *Mover) checkRemovalCopied(ctx context.Context, removed string) error {
+	s := m.getState()
+	witnesses := slices.DeleteFunc(slices.Sorted(maps.Keys(s.Instances)), func(cell string) bool { return cell == s.Directory || s.isClosed(cell) })
+	m.cells.RequestSync(ctx, witnesses)
+	var failures []error
+	for _, cell := range witnesses {
+		report, err := m.fetchReport(ctx, cell, s.getDigest())
+		if err == nil && isRemovedIn(&report.CellMap, removed) {
+			return nil
+		}
+		failures = append(failures, fmt.Errorf("%w: cell %s has yet to learn that cell %s is removed", ErrUnavailable, cell, removed))
+	}
+	return errors.Join(failures...)
+}
+
 func findCellIndex(layout *api.CellMap, name string) int {
 	return slices.IndexFunc(layout.Cells, func(cell api.Cell) bool { return cell.Name == name })
 }

@@ -6,12 +6,29 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"math"
+	"time"
 
 	"github.com/to-harbor/plimsoll/api"
 	"github.com/to-harbor/plimsoll/internal/alerting/incident"
 	"github.com/to-harbor/plimsoll/internal/alerting/verdict"
 	"github.com/to-harbor/plimsoll/internal/engine/cluster"
 )
+
+// sendHistory has the target of move copy the final verdicts and alerts of the cluster name. The pause copies those that are added
+// during the last round, so the rounds go on while they are long and get shorter.
+func (m *Mover) sendHistory(ctx context.Context, name string, move api.Move) error {
+	const maxRoundCount, maxLastRoundDuration = 10, 500 * time.Millisecond
+	for roundCount, previousDuration := 1, time.Duration(math.MaxInt64); ; roundCount++ {
+		startTime := m.options.GetTime()
+		err := m.cells.CopyHistory(ctx, name, HistoryRequest{Move: move, SourceID: m.node.GetCellID()})
+		duration := m.options.GetTime().Sub(startTime)
+		if err != nil || duration <= maxLastRoundDuration || duration >= previousDuration || roundCount == maxRoundCount {
+			return err
+		}
+		previousDuration = duration
+	}
+}
 
 func (m *Mover) runSourceSteps(ctx context.Context, name string, move api.Move) error {
 	move = markPending(move)

@@ -57,6 +57,7 @@ func (m *Mover) ListTasks() []Task {
 		Task{balanceInterval, runOnLeader(m.Balance), "cannot move a cluster off an overloaded cell"},
 		Task{Interval: TermInterval, Run: runOnLeader(m.NotifyPredecessors)},
 		Task{Interval: ReconcileInterval, Run: m.runFirstSync},
+		Task{Interval: followerSyncInterval, Run: runOnLeader(m.askOtherCells)},
 		Task{Interval: rateWindow, Run: runOnEveryNode(m.sampleInputRates)},
 		Task{Interval: followerSyncInterval, Run: runOnEveryNode(m.syncAsFollower)},
 		Task{Interval: configComparisonInterval, Run: runOnEveryNode(m.watchConfigs)},

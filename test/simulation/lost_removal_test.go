@@ -12,9 +12,8 @@ import (
 	"github.com/to-harbor/plimsoll/internal/fleet"
 )
 
-func TestOpenBugSuccessorWaitsForACellThatTheLostDirectoryHasJustRemoved(t *testing.T) {
-	// In the control, the surviving cell has time to learn of the removal.
-	for delay, isRebuilt := range map[time.Duration]bool{0: false, 5 * time.Second: true} {
+func TestSuccessorKnowsOfARemovalThatTheLostDirectoryHasConfirmed(t *testing.T) {
+	for _, delay := range []time.Duration{0, 5 * time.Second} {
 		world := simulated.NewWorld(1)
 		r := &changeRun{moveRun: &moveRun{testFleet: newFleet(t, world)}}
 		defer func() { r.isEnded = true }()
@@ -51,8 +50,7 @@ func TestOpenBugSuccessorWaitsForACellThatTheLostDirectoryHasJustRemoved(t *test
 			return err
 		})
 		require.Equal(t, addedCellName, report.CellMap.Directory)
-		require.Equal(t, isRebuilt, report.CellMap.Cells[1].State == api.CellRemoved, "delay %s", delay)
-		require.Equal(t, isRebuilt, report.IsRegistered, "delay %s", delay)
+		require.Equal(t, api.CellRemoved, report.CellMap.Cells[1].State, "delay %s", delay)
+		require.True(t, report.IsRegistered, "delay %s", delay)
 	}
-	t.Skip("expected failure")
 }

@@ -7,3 +7,7 @@ const DerivedUnknownClusters Gate = Release031
 // ReplacedAlertCopies lets the directory replace its copy of another cell's alerts. An earlier release would ignore the new
 // copy, or append it to the former one.
 const ReplacedAlertCopies Gate = Release031
+
+// ArrivedRuleHistory starts the history of disabled rules for a cluster that arrives from a cell without DisabledRuleHistory. An
+// earlier release would compute another result for its Unfence.
+const ArrivedRuleHistory Gate = Release031

@@ -71,6 +71,12 @@ func (s *Server) authorizeRequest(w http.ResponseWriter, r *http.Request, requir
 // isFromFleetNode reports whether the client has a node certificate for a server in the cell map. The authority alone does
 // not suffice, because it may sign the certificates of other programs too.
 func (s *Server) isFromFleetNode(r *http.Request) bool {
+	// The handler of an announcement requires the signature of the fleet from any other host.
+	return s.hasNodeCertificate(r) && (r.Pattern == announcementPattern || s.isTrustedHost(r.TLS.PeerCertificates[0]))
+}
+
+// hasNodeCertificate reports whether the client has a certificate from the authority of the nodes.
+func (s *Server) hasNodeCertificate(r *http.Request) bool {
 	getAuthorities := s.options.CellCredentials.GetAuthorities
 	if r.TLS == nil || len(r.TLS.PeerCertificates) == 0 || getAuthorities == nil {
 		return false
@@ -80,11 +86,8 @@ func (s *Server) isFromFleetNode(r *http.Request) bool {
 	for _, intermediate := range r.TLS.PeerCertificates[1:] {
 		options.Intermediates.AddCert(intermediate)
 	}
-	if _, err := certificate.Verify(options); err != nil {
-		return false
-	}
-	// The handler of an announcement requires the signature of the fleet from any other host.
-	return r.Pattern == announcementPattern || s.isTrustedHost(certificate)
+	_, err := certificate.Verify(options)
+	return err == nil
 }
 
 // isTrustedHost reports whether certificate, which the caller has verified, is valid for a server in the cell map.

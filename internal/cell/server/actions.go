@@ -124,8 +124,9 @@ func (s *Server) submitActions(r *http.Request, leaseHolder string, request *ing
 	if err != nil {
 		return err
 	}
+	needsBarrier := s.needsActionBarrier()
 	outcome := s.node.Submit(ctx, request)
-	if !acknowledgesAny(outcome) || ownership.OwnsAllClusters() {
+	if !acknowledgesAny(outcome) || !needsBarrier && ownership.OwnsAllClusters() {
 		return outcome
 	}
 	// A move exports only what was committed before its fence. If the control log has no fence after the
@@ -151,8 +152,9 @@ func (s *Server) commitActionsAsync(r *http.Request, request *ingest.Request, do
 	if err != nil {
 		return err
 	}
+	needsBarrier := s.needsActionBarrier()
 	s.node.SubmitAsync(request, func(outcome error) {
-		if !acknowledgesAny(outcome) || ownership.OwnsAllClusters() {
+		if !acknowledgesAny(outcome) || !needsBarrier && ownership.OwnsAllClusters() {
 			done(outcome)
 			return
 		}

@@ -158,6 +158,12 @@ func startCells(t *testing.T, cellCount int) []*testServer {
 }
 
 func startCellsWithGapTimeout(t *testing.T, cellCount int, gapTimeout time.Duration) []*testServer {
+	servers := startUninitializedCells(t, cellCount, gapTimeout)
+	initializeFleet(t, servers...)
+	return servers
+}
+
+func startUninitializedCells(t *testing.T, cellCount int, gapTimeout time.Duration) []*testServer {
 	var servers []*testServer
 	var cellMap api.CellMap
 	for i := range cellCount {
@@ -168,7 +174,6 @@ func startCellsWithGapTimeout(t *testing.T, cellCount int, gapTimeout time.Durat
 	for i, s := range servers {
 		s.start(t, Options{Ownership: fleet.NewOwnership(cellMap.Cells[i].Name, cellMap)})
 	}
-	initializeFleet(t, servers...)
 	return servers
 }
 

@@ -8,17 +8,17 @@ import (
 	"github.com/to-harbor/plimsoll/api"
 	"github.com/to-harbor/plimsoll/internal/fleet"
 	"github.com/to-harbor/plimsoll/internal/fleet/membership"
+	"github.com/to-harbor/plimsoll/internal/security"
 )
 
 const announcementPattern = "POST /v1/directory/servers"
 
 var errGrantChanged = errors.New("the cell has a new term")
 
-// exchangeGrants takes the token of r, which needs no authorization because it is signed, and adds this instance's to the
-// reply of a write.
+// exchangeGrants takes the token of r, and adds this instance's to the reply of a write.
 func (s *Server) exchangeGrants(w http.ResponseWriter, r *http.Request, required access) error {
 	token, isWrite := r.Header.Get(api.HeaderGrant), required == accessWrite
-	if token != "" {
+	if token != "" && s.mover.IsNewToken(token) && s.mayRaiseTerms(r, required) {
 		ctx, cancel := context.WithTimeout(r.Context(), commitTimeout)
 		defer cancel()
 		// A node without quorum must still answer a request for its status.
@@ -93,15 +93,34 @@ func (s *Server) postAnnouncement(w http.ResponseWriter, r *http.Request) error 
 	return writeEmptyReply(w, s.mover.AcceptAnnouncement(r.Context(), announcement, isFromAdmin))
 }
 
-// selectActionBarrier returns the barrier, and its read, between the commit of a fleet's actions and their acknowledgement.
+// needsActionBarrier reports that an acknowledgement needs more than a read of the control log.
+func (s *Server) needsActionBarrier() bool {
+	return s.options.ConfirmActions != nil || s.mover.NeedsArchiveCheck()
+}
+
+// selectActionBarrier returns the barrier, and its read, between the commit of actions and their acknowledgement.
 func (s *Server) selectActionBarrier() (*sharedBarrier, func(context.Context) error) {
-	if s.options.ConfirmActions == nil {
+	if !s.needsActionBarrier() {
 		return &s.controlBarrier, s.node.ConfirmRead
 	}
 	return &s.actionBarrier, func(ctx context.Context) error {
-		if err := s.options.ConfirmActions(ctx); err != nil {
+		err := s.mover.CheckArchive(ctx)
+		if err == nil && s.options.ConfirmActions != nil {
+			err = s.options.ConfirmActions(ctx)
+		}
+		if err != nil {
 			return err
 		}
 		return s.node.ConfirmRead(ctx)
 	}
+}
+
+// mayRaiseTerms reports whether r, which is authorized for required, has a node's certificate or a token that permits writes. The
+// signature of a term does not suffice, because every backup has its key.
+func (s *Server) mayRaiseTerms(r *http.Request, required access) bool {
+	if s.options.Tokens == nil || required == accessWrite || required == accessAdmin || s.hasNodeCertificate(r) {
+		return true
+	}
+	token, err := s.options.Tokens.Verify(r.Context(), getBearerSecret(r))
+	return err == nil && (token.Role == security.RoleWrite || token.Role == security.RoleAdmin)
 }

@@ -82,7 +82,7 @@ type Options struct {
 	FleetView *fleet.View
 	// Archive is that of the service, or nil.
 	Archive Archive
-	// ConfirmActions, unless it is nil, must succeed between the commit of a fleet's actions and their acknowledgement.
+	// ConfirmActions, unless it is nil, must succeed between the commit of actions and their acknowledgement.
 	ConfirmActions func(context.Context) error
 	// Registry gets the server's metrics and is served at /metrics.
 	Registry *prometheus.Registry

@@ -64,6 +64,7 @@ func Open(environment platform.Platform, options Options) (_ *Service, err error
 		options.Mover.Node = options.AdaptNode(s.Node)
 	}
 	options.Mover.FlushArchive = func(ctx context.Context, timeout time.Duration) error { return s.Archiver.Flush(ctx, timeout) }
+	options.Mover.DetectSuccessor = func(ctx context.Context) error { return s.Archiver.DetectSuccessor(ctx) }
 	s.Mover = fleet.NewMover(options.Mover)
 	s.Mover.RequireFirstSync()
 	s.Incidents.SetDepartureCheck(s.Ownership.MayHaveLeft)

@@ -62,13 +62,17 @@ func (c *Cluster) trackDisabledRules(e *epoch, version int64, decided *EpochOutc
 // rules that were off count as off at every earlier version, since nothing has recorded when they were switched off.
 // Nor has anything recorded the rules of an earlier configuration, or those of the cell that the cluster came from.
 func (c *Cluster) startDisabledRuleHistories(previous *Configure, outcome *Outcome) {
+	// A cluster that was fenced until now can come from a cell that has yet to activate them, or has missed their activation here.
+	if outcome.Lifecycle != nil && c.LedgerConfigure != nil && c.hasFeature(feature.ArrivedRuleHistory) {
+		previous = c.LedgerConfigure
+	}
 	if feature.Version(previous.FeatureVersion).Has(feature.DisabledRuleHistory) || !c.hasFeature(feature.DisabledRuleHistory) {
 		return
 	}
 	disabled := c.listDisabledRules(previous)
 	isIncomplete := previous.Revision > 1 || c.state.Ownership.Generation > 0
 	for _, e := range c.epochs {
-		if (len(disabled) > 0 || isIncomplete) && e.Reported.End > 0 {
+		if (len(disabled) > 0 || isIncomplete) && e.Reported.End > 0 && e.DisabledRules == nil {
 			e.DisabledRules = DisabledRuleHistory{{From: 1, Rules: disabled, IsIncomplete: isIncomplete}}
 			if isIncomplete {
 				e.DisabledRules = append(e.DisabledRules, DisabledRulePeriod{From: min(e.Reported.End, math.MaxInt64-1) + 1, Rules: disabled})

@@ -66,3 +66,17 @@ func TestRulesFromBeforeTheUpgradeAreIncomplete(t *testing.T) {
 	require.True(t, history.IsIncomplete(4))
 	require.False(t, history.IsIncomplete(5))
 }
+
+// The Unfence of an arrival, and that of a cancelled move, are the first steps that evaluate under the new feature version.
+func TestRuleHistoryStartsWhenAClusterOfRelease020IsUnfenced(t *testing.T) {
+	c := newPublishedCluster(t)
+	publish := func(input cluster.Input) { c.publishInput(&cluster.DecodedInput{Input: input}) }
+	publish(cluster.Input{Configure: &cluster.Configure{Revision: c.AddedIndex() + 1, FeatureVersion: feature.Release020, Evaluation: hostAccessOff}})
+	c.sendActions(newSafeAction("a", 2, 3))
+	publish(cluster.Input{Lifecycle: &cluster.Lifecycle{Kind: cluster.Fence, Name: "a", Generation: 1}})
+	publish(cluster.Input{Configure: &cluster.Configure{Revision: c.AddedIndex() + 1, FeatureVersion: feature.Release031}})
+	publish(cluster.Input{Lifecycle: &cluster.Lifecycle{Kind: cluster.Unfence, Name: "a", Generation: 1}})
+	history := c.getState().DisabledRules
+	require.Equal(t, []api.Rule{api.RuleHostAccess}, history.ListRules(3, 3))
+	require.True(t, history.IsIncomplete(3))
+}
