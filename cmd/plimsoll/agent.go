@@ -10,10 +10,13 @@ import (
 	"net"
 	"net/http"
 	"os"
+	"path/filepath"
 	"runtime/debug"
 	"slices"
+	"sync"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/spf13/cobra"
 	"go.etcd.io/etcd/client/pkg/v3/transport"
 	"k8s.io/apimachinery/pkg/util/validation"
@@ -54,9 +57,11 @@ type agentFlags struct {
 	output     string
 	bufferMiB  uint16
 	listen     string
-	etcd       etcd.Options
-	etcdTLS    transport.TLSInfo
-	orderProof string
+	// stateDirectory is empty if the agent stores nothing.
+	stateDirectory string
+	etcd           etcd.Options
+	etcdTLS        transport.TLSInfo
+	orderProof     string
 	// separateResources lists the resources that the API server stores in another etcd.
 	separateResources   []string
 	printsEtcdPrefixes  bool
@@ -69,13 +74,16 @@ func newAgentCommand() *cobra.Command {
 		Use:   "agent",
 		Short: "Turn a Kubernetes cluster's commits into actions",
 		Long: `Follows a Kubernetes cluster read-only and sends its commits to a cell as actions, in commit order.
-The agent keeps no local state. If several run for one cluster, one sends and the others stand by.`,
+The agent needs no local state. If several run for one cluster, one sends and the others stand by.`,
 		Example: `  plimsoll agent --cluster eu-1 --server https://plimsoll.example.com:7420 --token-file token
   plimsoll agent --output actions.jsonl.zst    # until interrupted; then: plimsoll check actions.jsonl.zst`,
 		Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
 			if f.printsEtcdPrefixes {
 				return printEtcdPrefixes(command.OutOrStdout(), f.etcd.Prefix)
+			}
+			if f.refusesSecretAccess && command.Flags().Changed("etcd-refuse-secret-access") && len(f.etcd.Endpoints) == 0 {
+				return errors.New("--etcd-refuse-secret-access applies only with --etcd-endpoints")
 			}
 			return f.runAgent(command.Context())
 		},
@@ -86,6 +94,7 @@ The agent keeps no local state. If several run for one cluster, one sends and th
 	flags.StringVar(&f.cluster, "cluster", "", "`name` of the cluster in the cell (required, except with --output)")
 	flags.StringVar(&f.output, "output", "", "record to this `file` instead of sending (.gz and .zst compress; - is standard output)")
 	flags.Uint16Var(&f.bufferMiB, "buffer-mib", agent.DefaultBufferBytes>>20, "`MiB` of actions to buffer while the cell is unavailable")
+	flags.StringVar(&f.stateDirectory, "state-dir", "", "`directory` that keeps the commits of an outage, and the cell's term, across a restart")
 	flags.StringVar(&f.listen, "listen", "", "serve /healthz, /readyz, /status and /metrics on this `address`, such as :7422")
 	flags.StringVar(&f.orderProof, "order-proof", orderProofBookmarks,
 		"`proof` of commit order through the API server: bookmarks, or revisions, which is faster and watches the metadata of most kinds")
@@ -96,10 +105,11 @@ The agent keeps no local state. If several run for one cluster, one sends and th
 	flags.StringVar(&f.etcdTLS.TrustedCAFile, "etcd-ca", "", "PEM `file` of the authority that signed etcd's certificate")
 	flags.StringVar(&f.etcdTLS.CertFile, "etcd-cert", "", "PEM `file` of the etcd client certificate")
 	flags.StringVar(&f.etcdTLS.KeyFile, "etcd-key", "", "PEM `file` of the etcd client key")
-	flags.BoolVar(&f.refusesSecretAccess, "etcd-refuse-secret-access", false, "exit if etcd lets the client certificate read Secrets")
+	flags.BoolVar(&f.refusesSecretAccess, "etcd-refuse-secret-access", true, "exit if etcd lets the client certificate read Secrets; =false accepts that")
 	flags.BoolVar(&f.printsEtcdPrefixes, "print-etcd-prefixes", false, "print the etcd key prefixes that the agent reads, and exit")
 	f.audit.register(command)
 	command.MarkFlagsMutuallyExclusive("output", "server")
+	command.MarkFlagsMutuallyExclusive("output", "state-dir")
 	command.MarkFlagsRequiredTogether("etcd-cert", "etcd-key")
 	return command
 }
@@ -135,17 +145,12 @@ func (f *agentFlags) runAgent(ctx context.Context) error {
 		source.Prover = proof.New(apiServer, f.separateResources, options.Logger)
 		options.Monitor.AddComponent(source.Prover)
 	}
+	var store *etcd.Source
 	if len(f.etcd.Endpoints) > 0 {
-		store, err := f.newEtcdSource(source.Store)
-		if err != nil {
+		if store, err = f.newEtcdSource(source.Store); err != nil {
 			return err
 		}
 		defer store.Close()
-		if f.refusesSecretAccess {
-			if err := store.VerifySecretsAreDenied(ctx); err != nil {
-				return err
-			}
-		}
 		source.Store = store
 	}
 	options.Source = source
@@ -155,6 +160,14 @@ func (f *agentFlags) runAgent(ctx context.Context) error {
 			return err
 		}
 		defer cell.Close()
+	}
+	if f.stateDirectory != "" {
+		closeDirectory, err := f.openStateDirectory(ctx, options, cell)
+		if err != nil {
+			return fmt.Errorf("--state-dir: %w", err)
+		}
+		defer closeDirectory()
+		source.RecordingDirectory = f.stateDirectory
 	}
 	if f.audit.listen != "" {
 		receiver, stopReceiver, err := f.audit.startReceiver(ctx, audit.Options{
@@ -180,6 +193,11 @@ func (f *agentFlags) runAgent(ctx context.Context) error {
 	if _, err := source.Connect(ctx); err != nil {
 		return err
 	}
+	if store != nil && f.refusesSecretAccess {
+		if err := store.VerifySecretsAreDenied(ctx); err != nil {
+			return err
+		}
+	}
 	if f.output != "" {
 		writer, err := actionfile.Create(f.output)
 		if err != nil {
@@ -190,6 +208,29 @@ func (f *agentFlags) runAgent(ctx context.Context) error {
 	source.Cell = &kube.CellFeed{Cell: cell, Cluster: options.Cluster}
 	options.Source = source
 	return agent.SendToCell(ctx, options, cell)
+}
+
+// openStateDirectory locks the directory, and keeps the cell's term in it until closeDirectory is called.
+func (f *agentFlags) openStateDirectory(ctx context.Context, options agent.Options, cell *client.Client) (closeDirectory func(), err error) {
+	if err := os.MkdirAll(f.stateDirectory, 0o700); err != nil {
+		return nil, err
+	}
+	lock, err := vfs.Default.Lock(filepath.Join(f.stateDirectory, "lock"))
+	if err != nil {
+		return nil, fmt.Errorf("lock %s, which no other agent may use: %w", f.stateDirectory, err)
+	}
+	grants, err := agent.OpenGrantFile(filepath.Join(f.stateDirectory, "grant"), cell)
+	if err != nil {
+		return nil, errors.Join(err, lock.Close())
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	var storing sync.WaitGroup
+	storing.Go(func() { grants.StoreGrants(ctx, options) })
+	return func() {
+		cancel()
+		storing.Wait()
+		_ = lock.Close()
+	}, nil
 }
 
 func (f *agentFlags) buildOptions() (options agent.Options, err error) {
@@ -204,8 +245,6 @@ func (f *agentFlags) buildOptions() (options agent.Options, err error) {
 		return options, fmt.Errorf("--cluster: %q has an epoch, but the agent selects the epoch itself; pass %q", f.cluster, name)
 	case f.audit.listen == "" && len(f.audit.users)+len(f.audit.groups) > 0:
 		return options, errors.New("--tenant-user and --tenant-group apply only with --audit-listen")
-	case f.refusesSecretAccess && len(f.etcd.Endpoints) == 0:
-		return options, errors.New("--etcd-refuse-secret-access applies only with --etcd-endpoints")
 	case f.bufferMiB == 0:
 		return options, errors.New("--buffer-mib must be at least 1")
 	case f.orderProof != orderProofBookmarks && f.orderProof != orderProofRevisions:

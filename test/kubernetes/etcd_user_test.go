@@ -7,6 +7,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -41,8 +42,10 @@ func TestEtcdUserReadsOnlyFollowedKinds(t *testing.T) {
 		output, err := runShell(administrator, script)
 		require.NoError(t, err, output)
 	}
-	arguments := []string{"--etcd-cert=" + reader.Certificate, "--etcd-key=" + reader.Key, "--server=" + e.servers, "--etcd-refuse-secret-access"}
-	command := append(e.buildAgentCommand(etcdCluster), arguments...)
+	arguments := []string{"--etcd-cert=" + reader.Certificate, "--etcd-key=" + reader.Key, "--server=" + e.servers}
+	command := slices.DeleteFunc(append(e.buildAgentCommand(etcdCluster), arguments...), func(argument string) bool {
+		return argument == "--etcd-refuse-secret-access=false"
+	})
 	_, message := harness.RunCommand(t, 2, command[1:]...)
 	require.Contains(t, message, "the etcd client may read the Secrets under /registry/secrets/")
 

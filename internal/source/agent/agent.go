@@ -1,6 +1,6 @@
 // Package agent follows a stream.Source and delivers its actions to a cell or a file.
 //
-// The agent keeps no local state. It resumes from the cursor in the cluster's lease, which the cell stores, and
+// The agent needs no local state. It resumes from the cursor in the cluster's lease, which the cell stores, and
 // only the holder of that lease sends. See journal/kubernetes-determinism.md.
 package agent
 

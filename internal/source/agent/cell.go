@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"log/slog"
+	"net/http"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -20,7 +21,8 @@ const (
 	callTimeout       = 2 * time.Second
 	callRetryInterval = 100 * time.Millisecond
 	// outageTimeout is the time without an answer of the cell that counts as an outage.
-	outageTimeout = 10 * time.Second
+	outageTimeout        = 10 * time.Second
+	refusalRetryInterval = 5 * time.Second
 	// maxPacedBytes is the backlog from which the next batch is sent without delay.
 	maxPacedBytes = 32 << 10
 )
@@ -68,9 +70,9 @@ func (c *cellCaller) swapLease(ctx context.Context, lease api.Lease) (api.Lease,
 	return current, err
 }
 
-// getStoredCursor returns the cursor of the cell's last answer. There must have been one.
+// getStoredCursor returns the cursor of the cell's last answer, or the zero cursor before the first.
 func (c *cellCaller) getStoredCursor() cursor {
-	return decodeLeaseRecord(*c.storedRecord.Load()).cursor
+	return decodeLeaseRecord(*cmp.Or(c.storedRecord.Load(), new(""))).cursor
 }
 
 // resender is a Cell that keeps actions until they are archived.
@@ -124,6 +126,20 @@ func (c *cellCaller) readNewestEpoch(ctx context.Context) (epochStatus, feature.
 	newest.Cluster = cmp.Or(newest.Cluster, c.cluster)
 	// A node of release 0.2.0 omits the version.
 	return newest, max(feature.Version(status.FeatureVersion), feature.Release020), err
+}
+
+// sendBatch repeats a batch that exceeds a limit of the cell, which its operator can raise. The cluster reads unchecked meanwhile.
+func (c *cellCaller) sendBatch(ctx context.Context, batch client.Batch) error {
+	defer c.monitor.refusal.Store(nil)
+	return pollUntil(ctx, refusalRetryInterval, func(ctx context.Context) (bool, error) {
+		err := c.cell.SendBatch(ctx, batch)
+		if client.GetStatusCode(err) != http.StatusRequestEntityTooLarge {
+			return true, err
+		}
+		c.monitor.refusal.Store(new(err.Error()))
+		c.retryWarning.Do(func() { c.logger.Error("the cell refuses a batch; retrying", "error", err) })
+		return false, nil
+	})
 }
 
 // filterRetryable logs an error that a retry can resolve and returns nil for it. It returns any other error.

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"net/http"
 	"runtime"
 	"sync"
 	"sync/atomic"
@@ -179,6 +180,8 @@ type testAgent struct {
 	losesLeaseReplies atomic.Bool
 	// skipsRenewals makes every request for the lease fail.
 	skipsRenewals atomic.Bool
+	// exceedsLimit makes the cell answer every batch but a heartbeat with status 413.
+	exceedsLimit atomic.Bool
 	// blocksBatches makes every batch but a heartbeat wait.
 	blocksBatches atomic.Bool
 	// discardsBatches makes the cell acknowledge a batch without storing it.
@@ -217,6 +220,9 @@ func (a *testAgent) SendBatch(ctx context.Context, batch client.Batch) error {
 	}
 	if !actions[0].IsHeartbeat() {
 		a.batchCount.Add(1)
+		if a.exceedsLimit.Load() {
+			return &client.StatusError{StatusCode: http.StatusRequestEntityTooLarge}
+		}
 		if a.disconnectsBeforeSend {
 			a.isDisconnected.Store(true)
 		}
@@ -240,7 +246,12 @@ func (a *testAgent) SendBatch(ctx context.Context, batch client.Batch) error {
 	})
 }
 
-func (*testAgent) GetOwnCounters(context.Context, string, any) error { return nil }
+func (a *testAgent) GetOwnCounters(context.Context, string, any) error {
+	if a.isDisconnected.Load() {
+		return errDisconnected
+	}
+	return nil
+}
 
 func (a *testAgent) ClusterStatus(context.Context, string) (api.Status, error) {
 	if a.isDisconnected.Load() {

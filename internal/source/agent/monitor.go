@@ -35,6 +35,8 @@ type Monitor struct {
 	isStandbyReady atomic.Bool
 	// coverageGapCount has no label for the reasons: they name namespaces and objects, and the metrics need no token.
 	coverageGapCount prometheus.Gauge
+	// refusal is nil, or the error with which the cell refuses the next batch.
+	refusal atomic.Pointer[string]
 	// components is fixed before NewHandler is called.
 	components []Component
 }
@@ -121,6 +123,9 @@ func (m *Monitor) getCellSilence() time.Duration {
 // formatNote returns the api.Lease.Note of the agent.
 func (m *Monitor) formatNote() string {
 	var notes []string
+	if refusal := m.refusal.Load(); refusal != nil {
+		notes = append(notes, *refusal)
+	}
 	for _, component := range m.components {
 		if source, hasNote := component.(NoteSource); hasNote {
 			notes = append(notes, source.FormatNote())

@@ -12,7 +12,7 @@ import (
 // the agents had the commits of its last 150 s.
 func TestOpenBugs(t *testing.T) {
 	for name, endOutage := range map[string]func(f *fixture, standby *testAgent){
-		"every agent dies": func(f *fixture, _ *testAgent) { f.startAgent() },
+		"every agent dies with its state directory": func(f *fixture, _ *testAgent) { f.startAgent() },
 		"the survivor reconnects a minute after a new agent": func(f *fixture, standby *testAgent) {
 			f.startAgent()
 			f.commitNodes(12, 5*time.Second)

@@ -18,7 +18,8 @@ const recordingCheckInterval = 2 * time.Second
 func (a *cellAgent) recordOutages(ctx context.Context) {
 	monitor := a.options.Monitor
 	isOutage := func(context.Context) (bool, error) {
-		return monitor.cellContactTime.Load() != 0 && monitor.getCellSilence() >= outageTimeout, nil
+		// An earlier process can have left a recording.
+		return a.recorder.GetEndRevision() != 0 || monitor.cellContactTime.Load() != 0 && monitor.getCellSilence() >= outageTimeout, nil
 	}
 	for ctx.Err() == nil && pollUntil(ctx, retryInterval, isOutage) == nil {
 		recordingContext, cancel := context.WithCancel(ctx)
@@ -30,6 +31,9 @@ func (a *cellAgent) recordOutages(ctx context.Context) {
 		a.waitUntilRecordingIsObsolete(ctx)
 		cancel()
 		<-done
+		if ctx.Err() != nil {
+			return
+		}
 		a.recorder.Clear()
 		a.isRecordingFull.Store(false)
 		monitor.recordedBytes.Set(0)
@@ -57,7 +61,7 @@ func (a *cellAgent) canReadCommitsAfter(revision int64) bool {
 
 // waitUntilRecordingIsObsolete blocks until the cell answers with a cursor that has passed the recent end of the recording, or ctx ends.
 func (a *cellAgent) waitUntilRecordingIsObsolete(ctx context.Context) {
-	var previousEnd int64
+	previousEnd := a.recorder.GetEndRevision()
 	_ = pollUntil(ctx, recordingCheckInterval, func(context.Context) (bool, error) {
 		stored := a.calls.getStoredCursor()
 		isObsolete := a.options.Monitor.getCellSilence() < leaseValidity && stored.Fingerprint != 0 && stored.Revision >= previousEnd

@@ -237,7 +237,7 @@ func (s *session) sendChunk(ctx context.Context, next chunk) error {
 		}
 		batch := client.Batch{Body: next.body, Cluster: next.cursor.Cluster, LeaseHolder: s.lease.holder, SkipsActions: next.isSnapshot}
 		s.lease.stalls.recordSendStart(next.isSnapshot)
-		err := s.calls.cell.SendBatch(ctx, batch)
+		err := s.calls.sendBatch(ctx, batch)
 		s.lease.stalls.recordSendEnd(err == nil)
 		if err != nil {
 			return err

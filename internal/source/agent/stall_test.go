@@ -51,3 +51,15 @@ func TestTakeoversBackOffWhileCellRefusesEveryAgent(t *testing.T) {
 		require.Equal(t, expectedWindows, f.requireCurrent(testCluster, 1, 0).LostWindows)
 	})
 }
+
+func TestAgentOutlastsALimitThatRefusesItsSnapshot(t *testing.T) {
+	runFixture(t, func(t *testing.T, f *fixture) {
+		refused := f.startAgent(func(a *testAgent) { a.exceedsLimit.Store(true) })
+		revision := f.commitOvercommit()
+		time.Sleep(convergenceTime)
+		require.Contains(t, f.leases.GetLease(testCluster).Note, "413")
+		refused.exceedsLimit.Store(false)
+		require.Equal(t, []int64{revision}, f.requireCurrent(testCluster, 1, 0).listAlertVersions())
+		require.Empty(t, f.leases.GetLease(testCluster).Note)
+	})
+}

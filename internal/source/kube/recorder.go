@@ -31,18 +31,40 @@ type recorder struct {
 
 type recordedSegment struct {
 	*recording.Segment
-	// kindNames has each kind that was readable when it was recorded. Another mapping can have further ones.
-	kindNames map[string]bool
+	segmentHeader
+	// path is empty if the segment has no file.
+	path string
 }
 
 // NewRecorder implements stream.Source.
 func (s Source) NewRecorder(maxBytes int) stream.Recorder {
 	s.Prover = nil // It serves one merger at a time.
-	return &recorder{source: s, maxBytes: maxBytes}
+	r := &recorder{source: s, maxBytes: maxBytes}
+	r.loadFiles()
+	return r
+}
+
+// connect uses the cell's inputs from the newest segment if the cell has not answered this process.
+func (r *recorder) connect(ctx context.Context) (*connection, error) {
+	c, err := r.source.connect(ctx)
+	segments := r.listSegments()
+	if len(segments) == 0 {
+		return c, err
+	}
+	newest := segments[len(segments)-1]
+	if errors.Is(err, stream.ErrCellUnavailable) {
+		source := r.source
+		source.Cell, source.Options.OwnCounters, source.Options.FeatureVersion = nil, newest.OwnCounters, newest.FeatureVersion
+		c, err = source.connect(ctx)
+	}
+	if err == nil && c.scope.Identity != newest.Identity {
+		r.Clear()
+	}
+	return c, err
 }
 
 func (r *recorder) RecordCommits(ctx context.Context, startRevision int64) error {
-	c, err := r.source.connect(ctx)
+	c, err := r.connect(ctx)
 	if err != nil {
 		return err
 	}
@@ -67,27 +89,26 @@ func (r *recorder) RecordCommits(ctx context.Context, startRevision int64) error
 func (r *recorder) recordSegment(ctx context.Context, c *connection, startRevision int64) error {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
-	writer := &segmentWriter{
-		segment: recording.NewSegment(startRevision), state: c.newState(startRevision), maxBytes: r.maxBytes - r.CountBytes(), cancel: cancel,
-	}
+	// One that has no commit would only use memory, and can have the same file.
+	r.removeSegments(func(s recordedSegment) bool {
+		start, end := s.GetRange()
+		return start == end
+	})
+	added := r.newSegment(c, startRevision)
+	defer added.CloseFile()
+	writer := &segmentWriter{segment: added.Segment, state: c.newState(startRevision), maxBytes: r.maxBytes - r.CountBytes(), cancel: cancel}
 	writer.state.sink = writer
 	err := writer.state.loadKinds(ctx)
 	if err == nil {
 		err = writer.state.verifyLoadedKinds(ctx)
 	}
 	if err == nil && ctx.Err() == nil {
-		added := recordedSegment{writer.segment, map[string]bool{}}
-		for _, kind := range c.listReadableKinds() {
-			added.kindNames[kind.String()] = true
-		}
 		r.mutex.Lock()
-		// One that has no commit would only use memory.
-		r.segments = append(slices.DeleteFunc(r.segments, func(s recordedSegment) bool {
-			start, end := s.GetRange()
-			return start == end
-		}), added)
+		r.segments = append(r.segments, added)
 		r.mutex.Unlock()
 		err = writer.state.FollowCommits(ctx, writer)
+	} else {
+		added.removeFile()
 	}
 	if cause := context.Cause(ctx); cause != nil {
 		return cause
@@ -105,10 +126,17 @@ func (r *recorder) listSegments() []recordedSegment {
 	return slices.Clone(r.segments)
 }
 
-func (r *recorder) Clear() {
+func (r *recorder) Clear() { r.removeSegments(func(recordedSegment) bool { return true }) }
+
+func (r *recorder) removeSegments(isRemoved func(recordedSegment) bool) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	r.segments = nil
+	for _, segment := range r.segments {
+		if isRemoved(segment) {
+			segment.removeFile()
+		}
+	}
+	r.segments = slices.DeleteFunc(r.segments, isRemoved)
 }
 
 func (r *recorder) CountBytes() (byteCount int) {
@@ -143,8 +171,8 @@ func (r *recorder) findSegment(minRevision int64) (recordedSegment, int64) {
 func (r *recorder) LoadState(ctx context.Context, mapped stream.Connection, revision int64, history stream.History) (stream.State, error) {
 	c := *mapped.(*connection)
 	segment, recordedRevision := r.findSegment(revision)
-	isUnrecorded := func(kind *commit.Kind) bool { return !segment.kindNames[kind.String()] }
-	if recordedRevision != revision || slices.ContainsFunc(c.listReadableKinds(), isUnrecorded) {
+	isUnrecorded := func(kind *commit.Kind) bool { return !slices.Contains(segment.KindNames, kind.String()) }
+	if recordedRevision != revision || segment.Identity != c.scope.Identity || slices.ContainsFunc(c.listReadableKinds(), isUnrecorded) {
 		return nil, fmt.Errorf("%w: revision %d is not recorded for every kind", stream.ErrHistoryLost, revision)
 	}
 	_, endRevision := segment.GetRange()

@@ -34,6 +34,8 @@ type Source struct {
 	Options adapters.Options
 	// Cell, unless it is nil, replaces Options.OwnCounters and Options.FeatureVersion at each connection.
 	Cell *CellFeed
+	// RecordingDirectory, unless it is empty, has the files of the Recorder. No other process may use it.
+	RecordingDirectory string
 	// Prover is nil by default. It lowers the API server source's delay from about a second to about 100 ms, and is off because
 	// it needs permission to watch most kinds. Set it where that is acceptable and etcd is not reachable. See journal/revision-proof.md.
 	Prover *proof.Prover

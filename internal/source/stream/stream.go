@@ -34,11 +34,11 @@ type Source interface {
 	Connect(ctx context.Context) (Connection, error)
 	// ReadRevision returns the current revision with a linearizable read.
 	ReadRevision(ctx context.Context) (int64, error)
-	// NewRecorder returns an empty Recorder that uses about maxBytes at most.
+	// NewRecorder returns a Recorder that uses about maxBytes at most. It has what an earlier process has recorded and not cleared.
 	NewRecorder(maxBytes int) Recorder
 }
 
-// Recorder keeps the objects and commits of a Source in memory, unmapped, so that they outlast the store's history. One
+// Recorder keeps the objects and commits of a Source, unmapped, so that they outlast the store's history. One
 // goroutine at a time may call RecordCommits or Clear, and any the other methods.
 type Recorder interface {
 	// RecordCommits records from startRevision or the end of the recording, whichever is later, or from the current revision if the

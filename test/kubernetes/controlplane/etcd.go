@@ -103,9 +103,12 @@ func (e *Etcd) RestoreData(backupDirectory string) {
 	e.Start()
 }
 
-// ListAgentArguments returns the flags with which `plimsoll agent` reads this etcd.
+// ListAgentArguments returns the flags with which `plimsoll agent` reads this etcd, which has no authentication.
 func (e *Etcd) ListAgentArguments() []string {
-	return []string{"--etcd-endpoints=" + e.URL, "--etcd-ca=" + e.Certificates.Authority, "--etcd-cert=" + e.Certificates.Certificate, "--etcd-key=" + e.Certificates.Key}
+	return []string{
+		"--etcd-endpoints=" + e.URL, "--etcd-ca=" + e.Certificates.Authority, "--etcd-cert=" + e.Certificates.Certificate, "--etcd-key=" + e.Certificates.Key,
+		"--etcd-refuse-secret-access=false",
+	}
 }
 
 // ReserveAddress returns a loopback HOST:PORT that is reserved until the end of the test.

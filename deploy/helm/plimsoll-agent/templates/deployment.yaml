@@ -46,6 +46,7 @@ spec:
             - {{ print "--cluster=" (required "cluster is required" .Values.cluster) | quote }}
             - {{ print "--server=" (join "," .Values.servers | required "servers is required") | quote }}
             - --listen=0.0.0.0:7422
+            - --state-dir=/var/lib/plimsoll
             - --tls-ca=/etc/plimsoll/credentials/ca.crt
             - --token-file=/etc/plimsoll/credentials/token
             {{- with .Values.etcd.endpoints }}
@@ -53,7 +54,9 @@ spec:
             - --etcd-ca=/etc/plimsoll/etcd/ca.crt
             - --etcd-cert=/etc/plimsoll/etcd/tls.crt
             - --etcd-key=/etc/plimsoll/etcd/tls.key
-            {{- if not $.Values.etcd.allowSecretAccess }}
+            {{- if $.Values.etcd.allowSecretAccess }}
+            - --etcd-refuse-secret-access=false
+            {{- else }}
             - --etcd-refuse-secret-access
             {{- end }}
             - {{ print "--etcd-prefix=" $.Values.etcd.prefix | quote }}
@@ -94,6 +97,7 @@ spec:
             readOnlyRootFilesystem: true
             capabilities: {drop: [ALL]}
           volumeMounts:
+            - {name: state, mountPath: /var/lib/plimsoll}
             - {name: credentials, mountPath: /etc/plimsoll/credentials, readOnly: true}
             {{- if .Values.etcd.endpoints }}
             - {name: etcd, mountPath: /etc/plimsoll/etcd, readOnly: true}
@@ -102,6 +106,7 @@ spec:
             - {name: audit, mountPath: /etc/plimsoll/audit, readOnly: true}
             {{- end }}
       volumes:
+        - {name: state, emptyDir: {}}
         {{- with .Values.audit.secret }}
         - name: audit
           secret: {secretName: {{ quote . }}, defaultMode: 0440}

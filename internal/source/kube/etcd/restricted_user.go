@@ -24,6 +24,6 @@ func (s *Source) VerifySecretsAreDenied(ctx context.Context) error {
 	case err != nil:
 		return fmt.Errorf("read %s from etcd at %v: %w", prefix, s.options.Endpoints, err)
 	default:
-		return fmt.Errorf("the etcd client may read the Secrets under %s; enable etcd's authentication, and create its user with deploy/etcd/create-reader.sh", prefix)
+		return fmt.Errorf("the etcd client may read the Secrets under %s; enable etcd's authentication, and create its user with deploy/etcd/create-reader.sh, or pass --etcd-refuse-secret-access=false", prefix)
 	}
 }

@@ -55,6 +55,23 @@ func (r record) decodeEvent(kind *commit.Kind) commit.Event {
 	return event
 }
 
+// appendTo is the inverse of blockReader.readRecord.
+func (r record) appendTo(buffer []byte) []byte {
+	var receivedAt int64
+	if !r.receivedAt.IsZero() {
+		receivedAt = r.receivedAt.UnixNano()
+	}
+	buffer = binary.AppendVarint(binary.AppendVarint(buffer, r.revision), receivedAt)
+	for _, field := range [][]byte{[]byte(r.recordType), []byte(r.namespace), []byte(r.name), r.object} {
+		buffer = appendField(buffer, field)
+	}
+	return buffer
+}
+
+func appendField(buffer, field []byte) []byte {
+	return append(binary.AppendVarint(buffer, int64(len(field))), field...)
+}
+
 // codec is safe for concurrent use. Its zero value allocates nothing until a block is compressed.
 type codec struct {
 	once    sync.Once
@@ -80,14 +97,7 @@ type recordLog struct {
 // appendRecord returns by how many bytes the log has grown. That is negative if a block was compressed.
 func (l *recordLog) appendRecord(c *codec, next record) int {
 	previousBytes := len(l.openBlock)
-	var receivedAt int64
-	if !next.receivedAt.IsZero() {
-		receivedAt = next.receivedAt.UnixNano()
-	}
-	l.openBlock = binary.AppendVarint(binary.AppendVarint(l.openBlock, next.revision), receivedAt)
-	for _, field := range [][]byte{[]byte(next.recordType), []byte(next.namespace), []byte(next.name), next.object} {
-		l.openBlock = append(binary.AppendVarint(l.openBlock, int64(len(field))), field...)
-	}
+	l.openBlock = next.appendTo(l.openBlock)
 	if len(l.openBlock) < blockBytes {
 		return len(l.openBlock) - previousBytes
 	}

@@ -1,10 +1,11 @@
-// Package recording keeps sections of a store's history compressed in memory, for a reader that is later than the store's own history permits.
+// Package recording keeps sections of a store's history compressed in memory and in files, for a reader that is later than the store's own history permits.
 package recording
 
 import (
 	"context"
 	"fmt"
 	"sync"
+	"time"
 
 	"github.com/zeebo/xxh3"
 	"golang.org/x/sync/errgroup"
@@ -18,6 +19,8 @@ import (
 type Segment struct {
 	startRevision int64
 	codec         codec
+	// file is nil unless additions are copied to one.
+	file *segmentFile
 
 	mutex sync.Mutex
 	// logs is keyed by commit.Kind.String().
@@ -38,27 +41,31 @@ func (s *Segment) AddObject(kind *commit.Kind, revision int64, object commit.Obj
 
 // RemoveKind removes the objects of kind from revision on.
 func (s *Segment) RemoveKind(kind *commit.Kind, revision int64) {
-	s.appendRecord(kind, record{recordType: typeCleared, revision: revision})
+	s.appendRecord(kind.String(), record{recordType: typeCleared, revision: revision})
 }
 
 // AddEvent adds the next event.
 func (s *Segment) AddEvent(event commit.Event) {
-	s.appendRecord(event.Kind, encodeEvent(event))
+	s.appendRecord(event.Kind.String(), encodeEvent(event))
 }
 
-func (s *Segment) appendRecord(kind *commit.Kind, next record) {
+func (s *Segment) appendRecord(kindName string, next record) {
+	s.copyRecord(kindName, next)
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	log := s.logs[kind.String()]
+	log := s.logs[kindName]
 	s.byteCount += log.appendRecord(&s.codec, next)
-	s.logs[kind.String()] = log
+	s.logs[kindName] = log
 }
 
 // AddProgress states that everything up to revision was added.
 func (s *Segment) AddProgress(revision int64) {
 	s.mutex.Lock()
-	defer s.mutex.Unlock()
 	s.endRevision = revision
+	s.mutex.Unlock()
+	if s.file != nil && time.Since(s.file.flushedAt) >= flushInterval {
+		s.flushFile(true)
+	}
 }
 
 // GetRange returns the first and the last revision that s has.
