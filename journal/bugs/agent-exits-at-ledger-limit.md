@@ -6,8 +6,8 @@
 
 **Cause.** Every status that the client does not retry ended the agent.
 
-**Fix.** The agent repeats such a batch every 5 s, logs the refusal, and puts it in the lease's note. It buffers later commits, and continues once the limit is raised.
+**Fix.** The agent repeats such a batch each second, logs the refusal, and puts it in the lease's note. It buffers later commits, and continues once the limit is raised.
 
 **Test.** `TestAgentOutlastsALimitThatRefusesItsSnapshot` in `internal/source/agent`.
 
-**Cost.** One refused request every 5 s.
+**Cost.** One refused request a second.

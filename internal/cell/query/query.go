@@ -32,7 +32,10 @@ type Reader struct {
 	Incidents *incident.Tracker
 	Leases    *lease.Table
 	// Archive may be nil.
-	Archive interface{ AnnotateStatus(*api.Status) }
+	Archive interface {
+		AnnotateStatus(*api.Status)
+		IsEnabled() bool
+	}
 }
 
 // GetStatus returns the status of the clusters that the cell owns.
@@ -49,7 +52,7 @@ func (r *Reader) completeStatus(status api.Status) api.Status {
 	r.Leases.AnnotateStatus(&status)
 	if r.Archive != nil {
 		r.Archive.AnnotateStatus(&status)
-		status.RecentlyRestored = status.Archive != nil && r.Node.GetCellTime().Sub(r.Incidents.GetReplacementTime()) < api.RestoreGracePeriod
+		status.RecentlyRestored = r.Archive.IsEnabled() && r.Node.GetCellTime().Sub(r.Incidents.GetReplacementTime()) < api.RestoreGracePeriod
 	}
 	return status
 }

@@ -22,7 +22,7 @@ const (
 	callRetryInterval = 100 * time.Millisecond
 	// outageTimeout is the time without an answer of the cell that counts as an outage.
 	outageTimeout        = 10 * time.Second
-	refusalRetryInterval = 5 * time.Second
+	refusalRetryInterval = time.Second
 	// maxPacedBytes is the backlog from which the next batch is sent without delay.
 	maxPacedBytes = 32 << 10
 )
@@ -133,6 +133,9 @@ func (c *cellCaller) sendBatch(ctx context.Context, batch client.Batch) error {
 	defer c.monitor.refusal.Store(nil)
 	return pollUntil(ctx, refusalRetryInterval, func(ctx context.Context) (bool, error) {
 		err := c.cell.SendBatch(ctx, batch)
+		if c.isTokenRefusedAfterContact(err) {
+			return false, c.filterRetryable(ctx, err)
+		}
 		if client.GetStatusCode(err) != http.StatusRequestEntityTooLarge {
 			return true, err
 		}
@@ -142,9 +145,17 @@ func (c *cellCaller) sendBatch(ctx context.Context, batch client.Batch) error {
 	})
 }
 
+// isTokenRefusedAfterContact reports a refusal that must not end an agent with a buffer. Each node has its own token file and
+// clock, and the agent's token file can be replaced.
+func (c *cellCaller) isTokenRefusedAfterContact(err error) bool {
+	code := client.GetStatusCode(err)
+	return (code == http.StatusUnauthorized || code == http.StatusForbidden) && c.monitor.cellContactTime.Load() != 0
+}
+
 // filterRetryable logs an error that a retry can resolve and returns nil for it. It returns any other error.
 func (c *cellCaller) filterRetryable(ctx context.Context, err error) error {
-	if err == nil || ctx.Err() != nil || errors.Is(err, errLeaseLost) || errors.Is(err, errActionsLost) || !client.IsRetryable(err) && !client.IsRedirect(err) {
+	isRetryable := client.IsRetryable(err) || client.IsRedirect(err) || c.isTokenRefusedAfterContact(err)
+	if err == nil || ctx.Err() != nil || errors.Is(err, errLeaseLost) || errors.Is(err, errActionsLost) || !isRetryable {
 		return err
 	}
 	c.hasFailedCall.Store(true)

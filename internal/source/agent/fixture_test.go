@@ -180,6 +180,8 @@ type testAgent struct {
 	losesLeaseReplies atomic.Bool
 	// skipsRenewals makes every request for the lease fail.
 	skipsRenewals atomic.Bool
+	// isUnauthorized makes the cell answer the requests for the lease, and every batch but a heartbeat, with status 401.
+	isUnauthorized atomic.Bool
 	// exceedsLimit makes the cell answer every batch but a heartbeat with status 413.
 	exceedsLimit atomic.Bool
 	// blocksBatches makes every batch but a heartbeat wait.
@@ -220,6 +222,9 @@ func (a *testAgent) SendBatch(ctx context.Context, batch client.Batch) error {
 	}
 	if !actions[0].IsHeartbeat() {
 		a.batchCount.Add(1)
+		if a.isUnauthorized.Load() {
+			return &client.StatusError{StatusCode: http.StatusUnauthorized}
+		}
 		if a.exceedsLimit.Load() {
 			return &client.StatusError{StatusCode: http.StatusRequestEntityTooLarge}
 		}
@@ -273,6 +278,9 @@ func (a *testAgent) ClusterStatus(context.Context, string) (api.Status, error) {
 func (a *testAgent) SwapLease(ctx context.Context, cluster string, request api.Lease) (api.Lease, error) {
 	if a.isDisconnected.Load() || a.skipsRenewals.Load() {
 		return api.Lease{}, errDisconnected
+	}
+	if a.isUnauthorized.Load() {
+		return api.Lease{}, &client.StatusError{StatusCode: http.StatusUnauthorized}
 	}
 	if remaining := time.Until(time.Unix(0, a.electionEnd.Load())); remaining > 0 {
 		time.Sleep(remaining)

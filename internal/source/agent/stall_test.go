@@ -63,3 +63,17 @@ func TestAgentOutlastsALimitThatRefusesItsSnapshot(t *testing.T) {
 		require.Empty(t, f.leases.GetLease(testCluster).Note)
 	})
 }
+
+func TestRefusedTokenEndsOnlyAnAgentThatWasNeverAccepted(t *testing.T) {
+	runFixture(t, func(t *testing.T, f *fixture) {
+		holder := f.startAgent()
+		expectedWindows := f.requireCurrent(testCluster, 1, 0).LostWindows
+		require.ErrorContains(t, f.startAgent(func(a *testAgent) { a.isUnauthorized.Store(true) }).stop(), "401")
+		holder.isUnauthorized.Store(true)
+		expectedAlerts := f.commitOvercommitsDuringOutage()
+		holder.isUnauthorized.Store(false)
+		record := f.requireCurrent(testCluster, 1, 0)
+		require.Equal(t, expectedAlerts, record.listAlertVersions())
+		require.Equal(t, expectedWindows, record.LostWindows)
+	})
+}

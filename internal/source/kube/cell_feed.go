@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"net/http"
 	"sync/atomic"
 	"time"
 
@@ -48,8 +49,11 @@ func (f *CellFeed) fetchInputs(ctx context.Context) (cellInputs, error) {
 		return *last, nil
 	case client.IsRetryable(err) || client.IsRedirect(err):
 		return cellInputs{}, fmt.Errorf("%w: read the own counters and the feature version: %w", stream.ErrCellUnavailable, err)
+	case client.GetStatusCode(err) == http.StatusUnauthorized:
+		// Another node may accept the token, and would get a snapshot without the counters.
+		return cellInputs{}, fmt.Errorf("%w: %w", stream.ErrUnsupported, err)
 	default:
-		// A cell of release 0.1.0 has no own counters. The request for the lease reports a wrong token.
+		// A cell of release 0.1.0 has no own counters. The request for the lease reports a token without permission.
 		return cellInputs{featureVersion: feature.Release020}, nil
 	}
 }
