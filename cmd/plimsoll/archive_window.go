@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"os"
 	"path"
+	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -26,6 +27,8 @@ var errNoArchive = errors.New("--since needs an archive, and the cell's configur
 type archiveWindowFlags struct {
 	since, until  timeFlag
 	url, timeline string
+	// memberName, unless it is empty, selects that cell of the fleet that is asked for the URL.
+	memberName string
 }
 
 func (f *archiveWindowFlags) register(command *cobra.Command) {
@@ -94,7 +97,17 @@ func (f *archiveWindowFlags) askCell(ctx context.Context, flags *clientFlags, cl
 	if err == nil && status.Archive != nil {
 		f.timeline = cmp.Or(f.timeline, path.Dir(status.Archive.Timeline))
 	}
+	if f.memberName != "" {
+		f.selectMember(f.memberName)
+	}
 	return err
+}
+
+// selectMember replaces the cell in f.timeline, and keeps its fleet. A cell that has joined a fleet has archived below two.
+func (f *archiveWindowFlags) selectMember(name string) {
+	_, remainder, _ := strings.Cut(f.timeline, "/")
+	fleetID, _, _ := strings.Cut(remainder, "/")
+	f.timeline = path.Join(name, fleetID)
 }
 
 // createUnnamedFile returns a temporary file that no exit leaves behind.

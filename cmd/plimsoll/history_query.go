@@ -99,7 +99,7 @@ func (f *archiveWindowFlags) summarizeCellsOrArchives(
 func (f *archiveWindowFlags) summarizeArchive(command *cobra.Command, flags *clientFlags, query intervals.Query, member *api.Cell) (*intervals.Summary, error) {
 	window := *f
 	if member != nil {
-		window = archiveWindowFlags{since: f.since, timeline: member.Name}
+		window = archiveWindowFlags{since: f.since, memberName: member.Name}
 	}
 	// With an end, open waits for the last uploads, of which a removed cell has none.
 	isRemoved := member != nil && member.State == api.CellRemoved

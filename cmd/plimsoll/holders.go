@@ -141,7 +141,7 @@ func (f *holdersFlags) searchArchives(command *cobra.Command, cells []api.Cell) 
 		if cell.Name == owner {
 			continue
 		}
-		f.window.timeline = cell.Name
+		f.window.selectMember(cell.Name)
 		list, cellErr := f.searchArchive(command)
 		if cellErr == nil {
 			return list, nil

@@ -54,3 +54,9 @@ func (t Timeline) deleteOldEndMarkers(ctx context.Context, store Store) error {
 	}
 	return err
 }
+
+// FindLastSequence returns that of the last end marker, or 0.
+func (t Timeline) FindLastSequence(ctx context.Context, store Store) (uint64, error) {
+	end, err := t.findEndMarker(ctx, store)
+	return end.Sequence, err
+}

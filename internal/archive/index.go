@@ -23,9 +23,11 @@ const (
 const (
 	indexFormat = "plimsoll-archive-index/1"
 	tableSuffix = ".parquet"
+	// revisionMarker is in the name of each index that is not outdated.
+	revisionMarker = "r2-"
 )
 
-var indexPattern = regexp.MustCompile(`^(period|day)-([0-9]{6}\.[0-9]{6})-([0-9]{1,15})-` + checksumPattern + `$`)
+var indexPattern = regexp.MustCompile(`^(period|day)-([0-9]{6}\.[0-9]{6})-([0-9]{1,15})-(` + revisionMarker + `)?` + checksumPattern + `$`)
 
 // Table is a kind of Parquet files.
 type Table string
@@ -36,6 +38,8 @@ type IndexName struct {
 	Since, Until time.Time
 	// IsDay says that it joins the indexes of several periods.
 	IsDay bool
+	// IsOutdated says that release 0.3.0 may have written it, so it can lack violations.
+	IsOutdated bool
 	// key is set by ListIndexes.
 	key string
 }
@@ -57,25 +61,44 @@ func (n IndexName) PutTableFile(ctx context.Context, store Store, table Table, d
 	return key, store.Put(ctx, key, data)
 }
 
-// DeleteTableFiles deletes what an unfinished attempt has left, which other engines would count twice.
-func (n IndexName) DeleteTableFiles(ctx context.Context, store Store) error {
-	for _, table := range []Table{IntervalTable, ViolationTable, TotalTable} {
-		if err := store.DeleteAll(ctx, n.getTablePath(table)); err != nil {
-			return err
+// ListTableFiles returns the sorted keys of the files of all tables that are stored under n.
+func (n IndexName) ListTableFiles(ctx context.Context, store Store) (keys []string, err error) {
+	for _, table := range []Table{IntervalTable, TotalTable, ViolationTable} {
+		names, err := store.List(ctx, n.getTablePath(table))
+		if err != nil {
+			return nil, err
+		}
+		for _, name := range names {
+			if checksum, isTable := strings.CutSuffix(name, tableSuffix); isTable && partPattern.MatchString(checksum) {
+				keys = append(keys, n.getTablePath(table)+name)
+			}
 		}
 	}
-	return nil
+	return keys, nil
 }
 
-// ListTableFiles returns the sorted keys of the files of table that are stored under n.
-func (n IndexName) ListTableFiles(ctx context.Context, store Store, table Table) (keys []string, err error) {
-	names, err := store.List(ctx, n.getTablePath(table))
+// ListAttempts returns the stored indexes that share the directories of n, in an order on which all nodes agree. The outdated ones come last.
+func (n IndexName) ListAttempts(ctx context.Context, store Store) ([]IndexName, error) {
+	names, err := n.Timeline.listDayIndexes(ctx, store, n.Since.UTC().Truncate(day))
+	var current, outdated []IndexName
 	for _, name := range names {
-		if checksum, isTable := strings.CutSuffix(name, tableSuffix); isTable && partPattern.MatchString(checksum) {
-			keys = append(keys, n.getTablePath(table)+name)
+		switch {
+		case name.IsDay != n.IsDay || !name.Since.Equal(n.Since):
+		case name.IsOutdated:
+			outdated = append(outdated, name)
+		default:
+			current = append(current, name)
 		}
 	}
-	return keys, err
+	return append(current, outdated...), err
+}
+
+// DeleteIndex deletes a result of ListIndexes, but not its files.
+func (n IndexName) DeleteIndex(ctx context.Context, store Store) error {
+	if n.key == "" {
+		return fmt.Errorf("the index of %s has no key", FormatTime(n.Since))
+	}
+	return store.DeleteAll(ctx, n.key)
 }
 
 // GetTableFile takes a result of PutTableFile.
@@ -93,15 +116,22 @@ func (n IndexName) getObject() Object {
 	return Object{Key: n.key, Sequence: uint64(n.Until.Sub(n.Since).Microseconds()), Time: n.Since}
 }
 
-// PutIndex stores contents as JSON.
-func (n IndexName) PutIndex(ctx context.Context, store Store, contents any) error {
-	microseconds := n.getObject().Sequence
+// PutIndex stores contents as JSON, and returns n as ListIndexes does.
+func (n IndexName) PutIndex(ctx context.Context, store Store, contents any) (IndexName, error) {
+	microseconds, marker := n.getObject().Sequence, revisionMarker
 	data, err := encodeObject(indexFormat, indexHeader{n.Timeline.newHeader(microseconds, n.Since), contents})
 	if err != nil {
-		return err
+		return n, err
 	}
-	return store.Put(ctx, fmt.Sprintf("%s%s%s-%d-%s", n.Timeline.getDayPath(n.Since), indexDirectory, n.formatStart(), microseconds, computeChecksum(data)), data)
+	if n.IsOutdated {
+		marker = ""
+	}
+	n.key = fmt.Sprintf("%s%s%s-%d-%s%s", n.Timeline.getDayPath(n.Since), indexDirectory, n.formatStart(), microseconds, marker, computeChecksum(data))
+	return n, store.Put(ctx, n.key, data)
 }
+
+// IsSameObject compares two stored indexes.
+func (n IndexName) IsSameObject(other IndexName) bool { return n.key == other.key }
 
 // GetIndex decodes the contents of a result of ListIndexes into the pointer contents.
 func (n IndexName) GetIndex(ctx context.Context, store Store, contents any) error {
@@ -119,7 +149,7 @@ func (t Timeline) listDayIndexes(ctx context.Context, store Store, dayStart time
 		}
 		microseconds, _ := strconv.ParseInt(fields[3], 10, 64)
 		if since, err := time.Parse(time.DateOnly+timeOfDayLayout, dayStart.Format(time.DateOnly)+fields[2]); err == nil && microseconds > 0 {
-			indexes = append(indexes, IndexName{t, since, since.Add(time.Duration(microseconds) * time.Microsecond), fields[1] == "day", directory + name})
+			indexes = append(indexes, IndexName{t, since, since.Add(time.Duration(microseconds) * time.Microsecond), fields[1] == "day", fields[4] == "", directory + name})
 		}
 	}
 	return indexes, err

@@ -1,6 +1,9 @@
 package archive
 
-import "time"
+import (
+	"context"
+	"time"
+)
 
 const (
 	// MaxClockDifference bounds the difference between the times of two nodes of a cell, each of which is within 5 s of the cell's.
@@ -94,4 +97,23 @@ func setMaxEntryTimes(ordered []orderedObject) {
 			current.maxEntryTime = current.maxEntryTime.Add(MaxClockDifference)
 		}
 	}
+}
+
+// FindCorrectedJump looks for a clock that was ahead, and that a segment after sequence has corrected within a day after
+// at. It returns a time before every entry whose time that correction has changed, or the zero time.
+func (t Timeline) FindCorrectedJump(ctx context.Context, store Store, sequence uint64, at time.Time) (time.Time, error) {
+	start := &Checkpoint{header: t.newHeader(sequence, at), timeline: t}
+	listed, err := start.listSegments(ctx, store, at.Add(day), Object{}, false)
+	var before time.Time
+	wasShifted := false
+	for _, segment := range orderSegments(listed) {
+		if !segment.isShifted {
+			if wasShifted && segment.Sequence > sequence {
+				return before.Add(-MaxClockDifference), err
+			}
+			before = segment.monotonicTime
+		}
+		wasShifted = segment.isShifted
+	}
+	return time.Time{}, err
 }

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"time"
 
 	"github.com/prometheus/common/model"
 	"k8s.io/apimachinery/pkg/util/validation/field"
@@ -141,6 +142,13 @@ func (v *validator) checkException(path *field.Path, exception Exception) {
 	}
 	v.requireThat(path.Child("reason"), exception.Reason != "", "must be set")
 	v.requireThat(path.Child("expires"), !exception.Expires.IsZero(), "must be set")
+	v.checkTime(path.Child("expires"), exception.Expires)
+}
+
+// checkTime refuses what Go parses but cannot encode.
+func (v *validator) checkTime(path *field.Path, at time.Time) {
+	_, err := at.MarshalJSON()
+	v.requireThat(path, err == nil, "must have a year from 0 to 9999 and an offset of less than 24 hours")
 }
 
 func (v *validator) checkMaintenanceWindow(path *field.Path, window MaintenanceWindow) {
@@ -148,6 +156,8 @@ func (v *validator) checkMaintenanceWindow(path *field.Path, window MaintenanceW
 	checkEach(path.Child("rules"), window.Rules, v.checkIncidentRule)
 	v.requireThat(path.Child("start"), !window.Start.IsZero(), "must be set")
 	v.requireThat(path.Child("end"), window.End.After(window.Start), "must be after start")
+	v.checkTime(path.Child("start"), window.Start)
+	v.checkTime(path.Child("end"), window.End)
 	v.requireThat(path.Child("reason"), window.Reason != "", "must be set")
 }
 

@@ -2,10 +2,8 @@ package cells_test
 
 import (
 	"fmt"
-	"os/exec"
 	"path/filepath"
 	"testing"
-	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
@@ -22,25 +20,6 @@ func sendTenantPod(t *testing.T, operator *client.Client, cluster string) {
 {"cluster":%[1]q,"version":2,"bind":{"pod":"p","namespace":"web","node":"n","requests":{"gpu":1}}}`, cluster))
 	require.NoError(t, err)
 	require.NoError(t, operator.Send(t.Context(), actions))
-}
-
-func TestOpenBugUsageFailsAcrossARestore(t *testing.T) {
-	cell, operator := startArchivedCell(t)
-	sendTenantPod(t, operator, "eu-1")
-	since := time.Now()
-	waitUntilCellsAreArchived(t, operator)
-	if !*isControl {
-		restoreCellInMode(t, cell, backUpCell(t, cell), "--replace=standalone")
-	}
-	waitUntilCellsAreArchived(t, operator)
-	until := time.Now()
-	waitUntilCellsAreArchived(t, operator)
-	arguments := []string{"usage", "--tenant=acme", "--since", since.Format(time.RFC3339Nano), "--until", until.Format(time.RFC3339Nano)}
-	output, err := exec.CommandContext(t.Context(), harness.Binary, append(arguments, cell.ClientArguments()...)...).CombinedOutput()
-	if err != nil {
-		require.Regexp(t, "is missing from the archive|a window cannot span that", string(output))
-	}
-	skipExpectedFailure(t, err != nil, "usage fails for a time that spans a restore")
 }
 
 func TestOpenBugDrainedCellOmitsItsLastPeriodFromTheIndex(t *testing.T) {

@@ -3,6 +3,8 @@ package cells_test
 import (
 	"encoding/json"
 	"fmt"
+	"os"
+	"path/filepath"
 	"slices"
 	"testing"
 	"time"
@@ -96,6 +98,10 @@ func TestHistoryIsFoundInTheArchiveOfAFormerCell(t *testing.T) {
 
 	runCommand(t, directory, 0, "cells", "drain", "b")
 	fleet.Cells[1].Kill()
+	// A cell that has joined the fleet has also archived below the ID of its former one.
+	for _, name := range []string{"a", "b"} {
+		require.NoError(t, os.MkdirAll(filepath.Join(url, name, "0123456789abcdef", fmt.Sprintf("%016d-%016x-%032x", 1, 1, 1)), 0o700))
+	}
 	require.Contains(t, runCommand(t, directory, 0, "holders", "--cluster", "returned", "--at", at), "web/p")
 
 	// Only the removed cell had the cluster from since until until.

@@ -189,6 +189,8 @@ func TestIndexAndReportContinueAfterARestore(t *testing.T) {
 	require.GreaterOrEqual(t, index, 0, report.Gaps)
 	require.WithinRange(t, report.Gaps[index].Since, since, restoredAt)
 	require.WithinRange(t, report.Gaps[index].Until, report.Gaps[index].Since, until)
-	_, stderr := runOnCell(t, cell, 2, append([]string{"usage", "--tenant", formulaTenant}, listWindowFlags(since, until)...)...)
-	require.Contains(t, stderr, "is missing from the archive")
+	hours, stderr := runUsage(t, cell, append(listWindowFlags(since, until), "--tenant", formulaTenant)...)
+	require.Contains(t, stderr, "a time that the archive lacks")
+	gap := report.Gaps[index]
+	require.InEpsilon(t, 2*(until.Sub(since)-gap.Until.Sub(gap.Since)).Hours()+7*until.Sub(report.Violations[0].Time).Hours(), hours["request gpu"], 1e-6)
 }

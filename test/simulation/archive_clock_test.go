@@ -92,10 +92,13 @@ func (c *archivedCell) requireEachViolationOnce(alerts []api.Alert, since, until
 	}
 }
 
+func (c *archivedCell) newIndexWriter(period time.Duration) *archiveindex.Writer {
+	return &archiveindex.Writer{Source: c.newArchiveReplay(), Period: period, PassCount: 1, CheckTurn: func(context.Context) error { return nil }}
+}
+
 // writeIndex does what the task of a node does, in no virtual time.
 func (c *archivedCell) writeIndex(period time.Duration) {
-	writer := archiveindex.Writer{Source: c.newArchiveReplay(), Period: period, PassCount: 1, CheckTurn: func(context.Context) error { return nil }}
-	_, err := writer.WriteDuePeriods(c.t.Context(), c.getArchivedTime().Add(-node.MaxEntryDelay))
+	_, err := c.newIndexWriter(period).WriteDuePeriods(c.t.Context(), c.getArchivedTime().Add(-node.MaxEntryDelay))
 	require.NoError(c.t, err)
 }
 
@@ -161,4 +164,67 @@ func TestClockJumpExpiresNothingInTheArchive(t *testing.T) {
 		c.world.RunFor(2 * time.Second)
 	}
 	require.Subset(t, c.objects.ListKeys(""), originalKeys)
+}
+
+// The index is written throughout, also for the times that the clock has only claimed.
+func TestIndexFollowsAClockThatWasAhead(t *testing.T) {
+	offsets := []time.Duration{20 * time.Second, time.Minute, 10 * day, 2 * year}
+	replicatest.RunSeeds(t, uint64(len(offsets)), func(t *testing.T, seed uint64) {
+		const period = 5 * time.Second
+		c, offset := startArchivingCell(t, seed), offsets[seed%uint64(len(offsets))]
+		since := c.getTrueTime().Truncate(time.Second).Add(time.Second)
+		c.world.RunFor(5 * time.Second)
+		alertCount := len(c.checker.alerts)
+		for _, step := range []time.Duration{offset, -offset} {
+			c.jumpClocks(step)
+			for range 3 {
+				c.world.RunFor(simulated.DrawDuration(c.random, 3*time.Second, 7*time.Second))
+				c.writeIndex(period)
+			}
+		}
+		until := c.finishArchive()
+		c.writeIndex(period)
+		c.requireEachViolationOnce(c.checker.alerts[alertCount:], since, until, 10*time.Second)
+		indexes, err := c.newArchiveSource().Timelines[0].ListIndexes(t.Context(), &c.objects, until.Add(-2*period), archive.EndOfTime)
+		require.NoError(t, err)
+		require.NotEmpty(t, indexes)
+		for _, index := range indexes {
+			require.True(t, index.Until.Before(c.getTrueTime()), index.Until)
+		}
+	})
+}
+
+func TestOutdatedIndexIsReplayedAndRebuilt(t *testing.T) {
+	t.Parallel()
+	c := startArchivingCell(t, 1)
+	since := c.getTrueTime().Truncate(time.Second).Add(time.Second)
+	c.world.RunFor(2 * time.Second)
+	alertCount := len(c.checker.alerts)
+	c.world.RunFor(20 * time.Second)
+	until := c.finishArchive()
+	// These indexes have no violations, and one period has no index.
+	writer, timeline := c.newIndexWriter(5*time.Second), c.newArchiveSource().Timelines[0]
+	for start := since; start.Before(until); start = start.Add(3 * time.Second) {
+		name := archive.IndexName{Timeline: timeline, Since: start, Until: slices.MinFunc([]time.Time{start.Add(3 * time.Second), until}, time.Time.Compare), IsOutdated: true}
+		if start.Sub(since) == 6*time.Second {
+			continue
+		}
+		key, err := name.PutTableFile(t.Context(), &c.objects, archive.IntervalTable, []byte("outdated"))
+		require.NoError(t, err)
+		_, err = name.PutIndex(t.Context(), &c.objects, map[string]any{"intervals": []string{key}})
+		require.NoError(t, err)
+	}
+	outdatedKeys := append(c.objects.ListKeys("/index/"), c.objects.ListKeys(".parquet")...)
+	c.requireEachViolationOnce(c.checker.alerts[alertCount:], since, until, time.Minute)
+
+	for isDone := false; !isDone; {
+		var err error
+		isDone, err = writer.RebuildOutdatedPeriods(t.Context(), func() bool { return c.random.IntN(2) == 0 })
+		require.NoError(t, err)
+	}
+	require.False(t, slices.ContainsFunc(c.objects.ListKeys(""), func(key string) bool { return slices.Contains(outdatedKeys, key) }))
+	for _, key := range c.objects.ListKeys("/log/") {
+		require.NoError(t, c.objects.DeleteAll(t.Context(), key))
+	}
+	c.requireEachViolationOnce(c.checker.alerts[alertCount:], since, until, 5*time.Second)
 }

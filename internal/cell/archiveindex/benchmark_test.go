@@ -91,7 +91,7 @@ func BenchmarkMonth(b *testing.B) {
 	}
 	for day := range dayCount {
 		writes.Go(func() (err error) {
-			output := periodOutput{w, archive.IndexName{Timeline: w.getTimeline(), Since: startTime.AddDate(0, 0, day), Until: startTime.AddDate(0, 0, day+1), IsDay: true}}
+			output := periodOutput{Writer: w, name: archive.IndexName{Timeline: w.getTimeline(), Since: startTime.AddDate(0, 0, day), Until: startTime.AddDate(0, 0, day+1), IsDay: true}}
 			sink, stored := output.newSink(ctx), storedIndex{}
 			addFleetRows(sink, output.name, clusters, false)
 			// A day has one file of violations for each period.

@@ -31,20 +31,18 @@ func newWriter(t testing.TB, store archive.Store, period time.Duration) *Writer 
 
 // writeRows writes the period from since as a replay would, in which clusters are checked throughout and addRows yields the rows.
 func writeRows(ctx context.Context, w *Writer, since time.Time, clusters []string, addRows func(*periodSink, archive.IndexName)) error {
-	output := periodOutput{w, archive.IndexName{Timeline: w.getTimeline(), Since: since, Until: w.getPeriodEnd(since)}}
-	if err := output.start(ctx); err != nil {
-		return err
-	}
-	sink := output.newSink(ctx)
-	for _, name := range clusters {
-		period := intervals.Period{Since: since, Until: output.name.Until}
-		sink.summary.Clusters[name] = &intervals.ClusterHistory{
-			Observed: []intervals.Period{period}, Contacts: []intervals.Period{period},
-			RuleSettings: []intervals.RuleSettings{{Since: since, Evaluated: []api.Rule{api.RuleNodeOvercommit}}},
+	return w.writeIndex(ctx, w.newName(since, w.getPeriodEnd(since)), false, func(output periodOutput) error {
+		sink := output.newSink(ctx)
+		for _, name := range clusters {
+			period := intervals.Period{Since: since, Until: output.name.Until}
+			sink.summary.Clusters[name] = &intervals.ClusterHistory{
+				Observed: []intervals.Period{period}, Contacts: []intervals.Period{period},
+				RuleSettings: []intervals.RuleSettings{{Since: since, Evaluated: []api.Rule{api.RuleNodeOvercommit}}},
+			}
 		}
-	}
-	addRows(sink, output.name)
-	return output.commitSink(ctx, sink)
+		addRows(sink, output.name)
+		return output.commitSink(ctx, sink)
+	})
 }
 
 func TestAnyTimeReadsAsItsRows(t *testing.T) {
@@ -136,7 +134,7 @@ func TestFilesOfAnotherAttemptAreNeverLeftBesideAnIndex(t *testing.T) {
 		addRow(sink, name)
 		_, err := name.PutTableFile(ctx, store, archive.IntervalTable, []byte("of another writer"))
 		require.NoError(t, err)
-	}), "the store has 2 files in intervals/")
+	}), "the store has 2 files of that index, expected the 1")
 	errTurnEnded, checkTurn := errors.New("the turn has ended"), w.CheckTurn
 	require.ErrorIs(t, writeRows(ctx, w, startTime, nil, func(*periodSink, archive.IndexName) {
 		w.CheckTurn = func(context.Context) error { return errTurnEnded }
@@ -147,4 +145,47 @@ func TestFilesOfAnotherAttemptAreNeverLeftBesideAnIndex(t *testing.T) {
 	require.NoError(t, writeRows(ctx, w, startTime, nil, addRow))
 	require.Len(t, store.ListKeys("/intervals/"), 1)
 	require.Len(t, store.ListKeys("/index/"), 1)
+}
+
+// A writer can be paused before any request, while another one takes over and finishes the period.
+func TestPausedWriterLeavesNoFileBesideAnIndex(t *testing.T) {
+	for pauseIndex, hasPaused := 0, true; hasPaused; pauseIndex++ {
+		ctx, store := t.Context(), &archivetest.Store{}
+		writeAttempt := func(w *Writer, pod string) error {
+			return writeRows(ctx, w, startTime, nil, func(sink *periodSink, name archive.IndexName) {
+				sink.AddInterval(&intervals.Interval{Pod: pod, Tenant: pod, Amount: 1, StartTime: name.Since.UnixMicro(), EndTime: name.Until.UnixMicro()})
+			})
+		}
+		successor, paused := newWriter(t, store, time.Hour), newWriter(t, store, time.Hour)
+		requestCount := 0
+		paused.Source.Store = pausingStore{store, func() {
+			if requestCount++; requestCount == pauseIndex+1 {
+				require.NoError(t, writeAttempt(successor, "successor"))
+			}
+		}}
+		_ = writeAttempt(paused, "paused") // It may notice the other writer.
+		hasPaused = requestCount > pauseIndex
+		require.Len(t, store.ListKeys("/index/"), 1, "paused before request %d", pauseIndex)
+		names, err := successor.getTimeline().ListLastIndexes(ctx, store)
+		require.NoError(t, err)
+		var stored storedIndex
+		require.NoError(t, names[0].GetIndex(ctx, store, &stored))
+		require.ElementsMatch(t, stored.listFiles(names[0]), store.ListKeys(".parquet"), "paused before request %d", pauseIndex)
+	}
+}
+
+// pausingStore calls beforeRequest before each request that an index's writer makes.
+type pausingStore struct {
+	archive.Store
+	beforeRequest func()
+}
+
+func (s pausingStore) Put(ctx context.Context, key string, data []byte) error {
+	s.beforeRequest()
+	return s.Store.Put(ctx, key, data)
+}
+
+func (s pausingStore) List(ctx context.Context, directory string) ([]string, error) {
+	s.beforeRequest()
+	return s.Store.List(ctx, directory)
 }

@@ -35,6 +35,8 @@ type storedIndex struct {
 	Violations []string                             `json:"violations,omitempty"`
 	// Intervals is empty in the index of a day.
 	Intervals []string `json:"intervals,omitempty"`
+	// Sequence is that of the timeline's last end marker before the index was computed, or 0.
+	Sequence uint64 `json:"sequence,omitempty"`
 }
 
 // Reader answers queries from the archive of one cell.
@@ -95,6 +97,7 @@ func splitQuery(query intervals.Query, indexes []archive.IndexName) (parts []par
 	}
 	for _, index := range indexes {
 		isUsable := !index.IsDay || !query.NeedsUsage || query.AcceptsTotals(intervals.Period{Since: index.Since, Until: index.Until})
+		isUsable = isUsable && (!index.IsOutdated || !query.NeedsViolations)
 		if !isUsable || !index.Until.After(cursor) || !index.Since.Before(query.Until) || index.Since.Before(cursor) && len(parts) > 0 {
 			continue
 		}
@@ -109,8 +112,8 @@ func splitQuery(query intervals.Query, indexes []archive.IndexName) (parts []par
 	return parts
 }
 
-// Summarize returns the summary of query. If the archive lacks a part of its time, a query for violations lists that as
-// unarchived, unless it is the start. Any other query fails with a node.MissingWindowError.
+// Summarize returns the summary of query. It lists a time that the archive lacks as unarchived. It fails with a
+// node.MissingWindowError if that is the start, or for a query without violations if the archive has nothing later.
 func (r *Reader) Summarize(ctx context.Context, query intervals.Query) (*intervals.Summary, error) {
 	query.Since, query.Until = query.Since.Truncate(time.Microsecond), query.Until.Truncate(time.Microsecond)
 	indexes, err := r.listIndexes(ctx, query.Since, query.Until)
@@ -238,7 +241,7 @@ func (r *Reader) replayPart(ctx context.Context, total *intervals.Summary, query
 		if missing == nil {
 			return nil
 		}
-		if !query.NeedsViolations || !missing.From.After(query.Since) {
+		if !query.NeedsViolations && missing.To.IsZero() || !missing.From.After(query.Since) {
 			return missing
 		}
 		if remaining.Since = missing.To; missing.To.IsZero() || missing.To.After(remaining.Until) {

@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"hash/crc32"
 	"slices"
-	"sync"
 	"time"
 
 	"github.com/to-harbor/plimsoll/api"
@@ -30,6 +29,12 @@ type Writer struct {
 	PassCount int
 	// CheckTurn precedes each change of the store. It fails if another writer may have taken over.
 	CheckTurn func(context.Context) error
+	// WritesOutdated is set until feature.ArchiveIndexRevision2 is active.
+	WritesOutdated bool
+}
+
+func (w *Writer) newName(since, until time.Time) archive.IndexName {
+	return archive.IndexName{Timeline: w.getTimeline(), Since: since, Until: until, IsOutdated: w.WritesOutdated}
 }
 
 // getPeriodEnd returns the first multiple of Period that is at least Period after since.
@@ -43,6 +48,12 @@ func (w *Writer) getTimeline() archive.Timeline { return w.Source.Timelines[len(
 func (w *Writer) WriteDuePeriods(ctx context.Context, archivedUntil time.Time) (dueTime time.Time, err error) {
 	reader := NewReader(w.Source)
 	last, err := w.findLastIndex(ctx, reader)
+	if err == nil && last != nil {
+		var hasDeleted bool
+		if hasDeleted, err = w.deleteMisdatedIndexes(ctx, reader, *last, archivedUntil); err == nil && hasDeleted {
+			last, err = w.findLastIndex(ctx, reader)
+		}
+	}
 	if err != nil {
 		return dueTime, err
 	}
@@ -50,9 +61,21 @@ func (w *Writer) WriteDuePeriods(ctx context.Context, archivedUntil time.Time) (
 	since := time.Unix(0, 0).UTC()
 	if last != nil {
 		since = last.Until
+		recent, err := reader.listIndexes(ctx, since.Add(-recentPeriodCount*w.Period), since)
+		if err == nil {
+			err = w.repairPeriods(ctx, reader, recent)
+		}
+		if err != nil {
+			return dueTime, err
+		}
 	}
-	for {
-		name := archive.IndexName{Timeline: w.getTimeline(), Since: since, Until: w.getPeriodEnd(since)}
+	return w.writePeriods(ctx, reader, since, last, archive.EndOfTime, archivedUntil)
+}
+
+// writePeriods is WriteDuePeriods for the time from since until until. last, which can be nil, is the index that ends at since.
+func (w *Writer) writePeriods(ctx context.Context, reader *Reader, since time.Time, last *archive.IndexName, until, archivedUntil time.Time) (dueTime time.Time, err error) {
+	for since.Before(until) {
+		name := w.newName(since, slices.MinFunc([]time.Time{w.getPeriodEnd(since), until}, time.Time.Compare))
 		if last != nil && !last.Since.Truncate(dayDuration).Equal(since.Truncate(dayDuration)) {
 			if err := w.writeDay(ctx, reader, last.Since.Truncate(dayDuration)); err != nil {
 				return dueTime, err
@@ -62,12 +85,12 @@ func (w *Writer) WriteDuePeriods(ctx context.Context, archivedUntil time.Time) (
 		if !name.Until.Before(archivedUntil) {
 			return name.Until, nil
 		}
-		err := w.writePeriod(ctx, reader, name)
+		err := w.writePeriod(ctx, reader, name, false)
 		missing, isMissing := errors.AsType[*node.MissingWindowError](err)
 		hasStart := isMissing && missing.From.Truncate(time.Microsecond).After(since)
 		if hasStart && !missing.To.IsZero() {
 			name.Until = missing.From.Truncate(time.Microsecond)
-			err = w.writePeriod(ctx, reader, name)
+			err = w.writePeriod(ctx, reader, name, false)
 		}
 		switch {
 		case err == nil:
@@ -78,6 +101,7 @@ func (w *Writer) WriteDuePeriods(ctx context.Context, archivedUntil time.Time) (
 			return dueTime, fmt.Errorf("index the time from %s: %w", archive.FormatTime(since), err)
 		}
 	}
+	return until, nil
 }
 
 // findLastIndex returns the valid index that ends last, or nil.
@@ -102,113 +126,16 @@ func newFullQuery(name archive.IndexName) intervals.Query {
 	return intervals.Query{UsageQuery: api.UsageQuery{Since: name.Since, Until: name.Until}, NeedsUsage: true, NeedsViolations: true}
 }
 
-// periodSink takes the rows of all clusters.
-type periodSink struct {
-	mutex      sync.Mutex
-	summary    *intervals.Summary
-	intervals  tableWriter[intervals.Interval]
-	violations tableWriter[intervals.Violation]
+func (w *Writer) writePeriod(ctx context.Context, reader *Reader, name archive.IndexName, isReplacement bool) error {
+	return w.writeIndex(ctx, name, isReplacement, func(output periodOutput) error { return w.replayPeriod(ctx, reader, output) })
 }
 
-func (s *periodSink) AddInterval(row *intervals.Interval) {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	s.summary.AddInterval(row)
-	s.intervals.addRow(row)
-}
-
-func (s *periodSink) AddViolation(row *intervals.Violation) {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	s.violations.addRow(row)
-}
-
-// periodOutput stores the files of one index.
-type periodOutput struct {
-	*Writer
-	name archive.IndexName
-}
-
-func (o periodOutput) newPut(ctx context.Context, table archive.Table) func([]byte) (string, error) {
-	return func(data []byte) (string, error) {
-		if err := o.CheckTurn(ctx); err != nil {
-			return "", err
-		}
-		return o.name.PutTableFile(ctx, o.Source.Store, table, data)
-	}
-}
-
-func (o periodOutput) start(ctx context.Context) error {
-	if err := o.CheckTurn(ctx); err != nil {
-		return err
-	}
-	return o.name.DeleteTableFiles(ctx, o.Source.Store)
-}
-
-func (o periodOutput) newSink(ctx context.Context) *periodSink {
-	return &periodSink{
-		summary: intervals.NewSummary(newFullQuery(o.name)),
-		intervals: tableWriter[intervals.Interval]{
-			getTenant: func(row *intervals.Interval) string { return row.Tenant }, groupRowCount: intervalGroupRowCount, put: o.newPut(ctx, archive.IntervalTable),
-		},
-		violations: tableWriter[intervals.Violation]{
-			getTenant: func(*intervals.Violation) string { return "" }, groupRowCount: intervalGroupRowCount, put: o.newPut(ctx, archive.ViolationTable),
-		},
-	}
-}
-
-// commitSink fails if the store has other files than those of sink, because another writer was at work.
-func (o periodOutput) commitSink(ctx context.Context, sink *periodSink) error {
-	var stored storedIndex
-	var intervalErr, violationErr error
-	stored.Intervals, intervalErr = sink.intervals.finish()
-	stored.Violations, violationErr = sink.violations.finish()
-	if err := errors.Join(intervalErr, violationErr); err != nil {
-		return err
-	}
-	for _, table := range []struct {
-		name archive.Table
-		keys []string
-	}{{archive.IntervalTable, stored.Intervals}, {archive.ViolationTable, stored.Violations}} {
-		listed, err := o.name.ListTableFiles(ctx, o.Source.Store, table.name)
-		if err != nil {
-			return err
-		}
-		if !slices.Equal(listed, table.keys) {
-			return fmt.Errorf("the store has %d files in %s, expected the %d that this node has written", len(listed), table.name, len(table.keys))
-		}
-	}
-	return o.commitIndex(ctx, sink.summary, stored)
-}
-
-// commitIndex adds the totals and the clusters of summary to stored, and writes it.
-func (o periodOutput) commitIndex(ctx context.Context, summary *intervals.Summary, stored storedIndex) (err error) {
-	totals := tableWriter[intervals.UsageTotal]{
-		getTenant: func(row *intervals.UsageTotal) string { return row.Tenant }, groupRowCount: totalGroupRowCount, put: o.newPut(ctx, archive.TotalTable),
-	}
-	for _, row := range summary.ListTotals() {
-		totals.addRow(&row)
-	}
-	if stored.Totals, err = totals.finish(); err != nil {
-		return err
-	}
-	if err := o.CheckTurn(ctx); err != nil {
-		return err
-	}
-	stored.Clusters = summary.Clusters
-	return o.name.PutIndex(ctx, o.Source.Store, &stored)
-}
-
-func (w *Writer) writePeriod(ctx context.Context, reader *Reader, name archive.IndexName) error {
-	output := periodOutput{w, name}
-	if err := output.start(ctx); err != nil {
-		return err
-	}
+func (w *Writer) replayPeriod(ctx context.Context, reader *Reader, output periodOutput) error {
 	sink := output.newSink(ctx)
 	for pass := range w.PassCount {
 		// A replay that starts again does so before it reaches the period, unless the archive is damaged within it.
 		clusterSinks, hasRepeatedRows := map[string]*clusterSink{}, false
-		summary, err := reader.replay(ctx, newFullQuery(name), 0, func(clusterName string) bool {
+		summary, err := reader.replay(ctx, newFullQuery(output.name), 0, func(clusterName string) bool {
 			return int(crc32.ChecksumIEEE([]byte(clusterName))%uint32(w.PassCount)) == pass
 		}, func(clusterName string) intervals.Sink {
 			hasRepeatedRows = hasRepeatedRows || clusterSinks[clusterName] != nil && clusterSinks[clusterName].hasRows
@@ -245,9 +172,16 @@ func (s *clusterSink) AddViolation(row *intervals.Violation) {
 // writeDay joins each run of adjacent periods that start in one day, unless that is done.
 func (w *Writer) writeDay(ctx context.Context, reader *Reader, dayStart time.Time) error {
 	names, err := reader.listIndexes(ctx, dayStart, dayStart.Add(dayDuration))
+	if err == nil {
+		err = w.repairPeriods(ctx, reader, names)
+	}
+	if err == nil {
+		names, err = reader.listIndexes(ctx, dayStart, dayStart.Add(dayDuration))
+	}
 	if err != nil {
 		return err
 	}
+	names = slices.DeleteFunc(names, func(name archive.IndexName) bool { return name.IsOutdated && !w.WritesOutdated })
 	var runs [][]archive.IndexName
 	var end time.Time
 	for _, name := range names {
@@ -267,8 +201,10 @@ func (w *Writer) writeDay(ctx context.Context, reader *Reader, dayStart time.Tim
 		if len(run) < 2 {
 			continue
 		}
+		name := w.newName(run[0].Since, run[len(run)-1].Until)
+		name.IsDay = true
 		// Without it, readers use the periods, and replay the damaged one.
-		if err := w.joinPeriods(ctx, reader, run); archive.IsContentError(err) {
+		if err := w.writeIndex(ctx, name, false, func(output periodOutput) error { return output.joinPeriods(ctx, reader, run) }); archive.IsContentError(err) {
 			w.Source.Warn(fmt.Errorf("cannot index the day %s: %w", dayStart.Format(time.DateOnly), err))
 		} else if err != nil {
 			return err
@@ -277,12 +213,8 @@ func (w *Writer) writeDay(ctx context.Context, reader *Reader, dayStart time.Tim
 	return nil
 }
 
-func (w *Writer) joinPeriods(ctx context.Context, reader *Reader, run []archive.IndexName) error {
-	output := periodOutput{w, archive.IndexName{Timeline: w.getTimeline(), Since: run[0].Since, Until: run[len(run)-1].Until, IsDay: true}}
-	if err := output.start(ctx); err != nil {
-		return err
-	}
-	total, joined := intervals.NewSummary(newFullQuery(output.name)), storedIndex{}
+func (o periodOutput) joinPeriods(ctx context.Context, reader *Reader, run []archive.IndexName) error {
+	total, joined := intervals.NewSummary(newFullQuery(o.name)), storedIndex{}
 	for _, name := range run {
 		summary, stored, err := reader.readIndex(ctx, name, intervals.NewUsageQuery(api.UsageQuery{Since: name.Since, Until: name.Until}))
 		if err != nil {
@@ -291,5 +223,5 @@ func (w *Writer) joinPeriods(ctx context.Context, reader *Reader, run []archive.
 		total.Add(summary)
 		joined.Violations = append(joined.Violations, stored.Violations...)
 	}
-	return output.commitIndex(ctx, total, joined)
+	return o.commitIndex(ctx, total, joined)
 }

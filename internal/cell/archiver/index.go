@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/to-harbor/plimsoll/api"
+	"github.com/to-harbor/plimsoll/internal/base/feature"
 	"github.com/to-harbor/plimsoll/internal/base/platform"
 	"github.com/to-harbor/plimsoll/internal/cell/archiveindex"
 	"github.com/to-harbor/plimsoll/internal/cell/node"
@@ -24,18 +25,36 @@ var errIndexTurnEnded = errors.New("another node has taken over the index")
 // NewIndexTask returns the task that writes the index of the archive in periods of the length period, or does nothing if
 // that is 0. It replays the archive on one goroutine and the host's disk, so a simulation does not run it.
 func (a *Archiver) NewIndexTask(period time.Duration, logger *slog.Logger) fleet.Task {
-	// The store is not asked again before the archive has reached dueTime.
-	var dueTime time.Time
-	run := func(ctx context.Context, target destination) (err error) {
-		current := a.Cursor.current.Load()
-		settledUntil := current.Time.Add(-node.MaxEntryDelay)
-		if current.Destination != target.getDigest() || !settledUntil.After(dueTime) {
+	// The store is not asked again before the archive has reached dueTime, unless the clock steps back.
+	var dueTime, previousTime time.Time
+	var rebuiltDestination string
+	run := func(ctx context.Context, target destination) error {
+		current, isRevised := a.Cursor.current.Load(), a.Node.GetFeatureVersion().Has(feature.ArchiveIndexRevision2)
+		if current.Time.Before(previousTime) {
+			dueTime = time.Time{}
+		}
+		previousTime = current.Time
+		isDue := func() bool { return a.getSettledTime().After(dueTime) }
+		if current.Destination != target.getDigest() || !isDue() {
 			return nil
 		}
-		dueTime, err = a.writeIndex(ctx, target, period, settledUntil, logger)
+		err := a.runIndexWriter(ctx, target, logger, func(writer *archiveindex.Writer) (err error) {
+			writer.Period, writer.WritesOutdated = period, !isRevised
+			if dueTime, err = writer.WriteDuePeriods(ctx, a.getSettledTime()); err != nil || !isRevised || rebuiltDestination == current.Destination {
+				return err
+			}
+			isDone, err := writer.RebuildOutdatedPeriods(ctx, isDue)
+			if isDone {
+				rebuiltDestination = current.Destination
+			}
+			return err
+		})
+		if errors.Is(err, errIndexTurnEnded) {
+			dueTime, err = time.Time{}, nil
+		}
 		if err != nil {
 			// An attempt can be a whole replay.
-			dueTime = a.Cursor.current.Load().Time.Add(period/5 - node.MaxEntryDelay)
+			dueTime = a.getSettledTime().Add(period / 5)
 		}
 		return err
 	}
@@ -45,6 +64,11 @@ func (a *Archiver) NewIndexTask(period time.Duration, logger *slog.Logger) fleet
 		}
 		return a.runWithStore(ctx, run)
 	}}
+}
+
+// getSettledTime returns the time before which the archive has every entry.
+func (a *Archiver) getSettledTime() time.Time {
+	return a.Cursor.current.Load().Time.Add(-node.MaxEntryDelay)
 }
 
 // hasIndexTurn reports whether this node is the one to write the index.
@@ -77,31 +101,32 @@ func countIndexPasses(memory api.MemoryStatus, largestLedgerBytes int64) (int, e
 	return int(2*replayBytesPerLedgerByte*memory.LedgerBytes/freeBytes) + 1, nil
 }
 
-func (a *Archiver) writeIndex(ctx context.Context, target destination, period time.Duration, archivedUntil time.Time, logger *slog.Logger) (dueTime time.Time, err error) {
+// runIndexWriter passes use a writer without a period.
+func (a *Archiver) runIndexWriter(ctx context.Context, target destination, logger *slog.Logger, use func(*archiveindex.Writer) error) (err error) {
 	defer node.RecoverReplayPanic(&err)
 	lineage, err := target.timeline.ListLineage(ctx, target.store)
 	if err != nil || !slices.Contains(lineage, target.timeline) {
-		return dueTime, err
+		return err
 	}
 	largestLedgerBytes, err := a.Node.MeasureLargestLedger(ctx)
 	if err != nil {
-		return dueTime, err
+		return err
 	}
 	passCount, err := countIndexPasses(a.Node.GetHealth().Memory, largestLedgerBytes)
 	if err != nil {
-		return dueTime, err
+		return err
 	}
 	directory := a.Node.GetScratchDirectory("archive-index")
 	// A crash leaves the files of its replay.
 	if err := errors.Join(os.RemoveAll(directory), os.MkdirAll(directory, platform.DirectoryMode)); err != nil {
-		return dueTime, err
+		return err
 	}
 	writer := archiveindex.Writer{
 		Source: node.ArchiveReplay{WorkerCount: 1, ScratchDirectory: directory, ArchiveSource: node.ArchiveSource{
 			Store: target.store, Timelines: lineage[:slices.Index(lineage, target.timeline)+1],
 			Warn: func(err error) { logger.Warn("the index of the archive has passed over an object", "error", err) },
 		}},
-		Period: period, PassCount: passCount,
+		PassCount: passCount,
 		CheckTurn: func(ctx context.Context) error {
 			if current, isFound := a.findDestination(); !isFound || current.getDigest() != target.getDigest() || !a.hasIndexTurn() {
 				return errIndexTurnEnded
@@ -109,8 +134,5 @@ func (a *Archiver) writeIndex(ctx context.Context, target destination, period ti
 			return target.timeline.CheckFence(ctx, target.store)
 		},
 	}
-	if dueTime, err = writer.WriteDuePeriods(ctx, archivedUntil); errors.Is(err, errIndexTurnEnded) {
-		return dueTime, nil
-	}
-	return dueTime, err
+	return use(&writer)
 }

@@ -81,7 +81,7 @@ func newRuleSettings(name string, since time.Time, configure *cluster.Configure,
 		for _, exception := range evaluation.Exceptions {
 			if !isOff && (exception.Rule == rule.Name || exception.Rule == rule.Parent) && config.MatchGlob(exception.Cluster, name) {
 				restrict(api.RulePeriod{
-					Rule: rule.Name, State: api.RuleExcepted, Until: exception.Expires.UTC(), Reason: exception.Reason, Actor: exception.Actor, Subject: exception.Subject,
+					Rule: rule.Name, State: api.RuleExcepted, Until: clampTime(exception.Expires), Reason: exception.Reason, Actor: exception.Actor, Subject: exception.Subject,
 				})
 			}
 		}
@@ -93,6 +93,11 @@ func newRuleSettings(name string, since time.Time, configure *cluster.Configure,
 		}
 	}
 	return described
+}
+
+// clampTime returns at in UTC, within the years that JSON can encode. 9999-12-31T23:59:59-08:00 is not.
+func clampTime(at time.Time) time.Time {
+	return findLatest(findEarliest(at.UTC(), time.Date(9999, 12, 31, 23, 59, 59, 0, time.UTC)), time.Time{}.Add(time.Second))
 }
 
 func (h *ClusterHistory) addRuleSettings(added RuleSettings) {

@@ -21,6 +21,7 @@ func (s *Summary) BuildUsage() api.UsageReport {
 	for _, name := range s.listClusterNames() {
 		history := s.Clusters[name]
 		gaps := append(history.listGaps(&s.query), history.listCoverageGaps(name, s.getPeriod())...)
+		gaps = append(gaps, listPeriodGaps(name, api.GapUnarchived, s.Unarchived)...)
 		if len(history.Observed.intersect(s.getPeriod())) > 0 {
 			report.Clusters = append(report.Clusters, name)
 		}
@@ -33,6 +34,9 @@ func (s *Summary) BuildUsage() api.UsageReport {
 			report.Gaps = append(report.Gaps, api.HistoryGap{Cluster: name, Reason: api.GapUnobserved, Since: report.Since, Until: history.FirstTime})
 		}
 		report.Gaps = append(report.Gaps, gaps...)
+	}
+	if len(s.Clusters) == 0 {
+		report.Gaps = listPeriodGaps(s.query.Cluster, api.GapUnarchived, s.Unarchived)
 	}
 	report.Add(api.UsageReport{}) // This sorts the rows, and adds up those of different drivers.
 	return report
