@@ -69,20 +69,20 @@ func readState(t *testing.T, cellClient *client.Client) (state cellState) {
 // replacedNodeCluster has, in the fixture of release 0.2.0, a node that version 5 replaces by a smaller one under its pod.
 const replacedNodeCluster = "case35.eu-1"
 
-// retainedLimitCluster has, in the same fixture, a node and a pool that are checked against retained limits.
-const retainedLimitCluster = "case25.eu-1"
+// retainedLimitClusters have, in the fixtures of releases 0.2.0 and 0.3.0, a node and a pool that are checked against retained limits.
+var retainedLimitClusters = []string{"case25.eu-1", "case26.eu-1"}
 
-// removeActivationResults removes the two findings and the incident that the activation of feature version 3 can add to the
-// fixture of release 0.2.0. It advances each cluster's clock, so the retained limits and the replaced node's excess become overdue.
+// removeActivationResults removes the two findings and the incident that the activation of a feature version can add to
+// those fixtures. It advances each cluster's clock, so the retained limits and the replaced node's excess become overdue.
 func removeActivationResults(state *cellState) {
 	for _, prefix := range []string{"node1/gpu has had no complete inventory", "node1 has published no gpu"} {
 		state.Findings = deleteFirstMatch(state.Findings, func(finding api.Finding) bool {
-			return finding.Cluster == retainedLimitCluster && finding.Rule == api.FindingCapacityWithdrawn && strings.HasPrefix(finding.Summary, prefix)
+			return slices.Contains(retainedLimitClusters, finding.Cluster) && finding.Rule == api.FindingCapacityWithdrawn && strings.HasPrefix(finding.Summary, prefix)
 		})
 	}
 	for index, status := range state.Clusters {
 		state.Clusters[index].Findings = deleteFirstMatch(status.Findings, func(count api.FindingCount) bool {
-			return status.Cluster == retainedLimitCluster && count.Rule == api.FindingCapacityWithdrawn && count.Count == 2
+			return slices.Contains(retainedLimitClusters, status.Cluster) && count.Rule == api.FindingCapacityWithdrawn && count.Count == 2
 		})
 	}
 	state.Incidents = deleteFirstMatch(state.Incidents, func(incident api.Incident) bool {
