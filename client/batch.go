@@ -48,6 +48,12 @@ type Batch struct {
 	SkipsActions bool
 	// expectedGrant, if it is set, is sent as api.HeaderExpectedGrant.
 	expectedGrant string
+	// routes is a cell map by which all clusters of Body have one owner, or nil.
+	routes *cellmap.Index
+	// ticket, if it is set, is told which clusters are durable or refused when the batch is split.
+	ticket *orderTicket
+	// refusedCount is 0, or the number of the batch's clusters if a cell has kept refusing all of them.
+	refusedCount int
 }
 
 // appendAction changes b to EncodingBinary if the JSON of a exceeds action.MaxLineBytes. That can be true of an action
@@ -126,7 +132,7 @@ func (c *Client) encodeOrderedBatches(actions []action.Action) (batches []Batch,
 		if !isOpen || len(batches[index].Body) >= defaultBatchBytes || !cluster.canJoin(tickets[index], a) {
 			index = len(batches)
 			openBatchIndex[route] = index
-			batches = append(batches, Batch{Encoding: c.options.Encoding, Cluster: a.Cluster})
+			batches = append(batches, Batch{Encoding: c.options.Encoding, Cluster: a.Cluster, routes: routes})
 			tickets = append(tickets, newOrderTicket())
 		}
 		cluster.addAction(tickets[index], a)

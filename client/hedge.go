@@ -99,7 +99,9 @@ func (p *nodePool) execute(ctx context.Context, r *request) (*replyBody, error) 
 			if ctx.Err() != nil {
 				continue
 			}
-			reportClusterRefusal(ctx, result.err)
+			if refusal := findLastingRefusal(r, result.err, time.Since(call.startTime)); refusal != nil {
+				return nil, refusal
+			}
 			if err := call.handleFailure(result); err != nil {
 				return nil, err
 			}
@@ -117,6 +119,9 @@ func (p *nodePool) execute(ctx context.Context, r *request) (*replyBody, error) 
 // it leaves nodes that are known to be slow for one that is not. A retry has a budget of its own.
 func (h *hedgedCall) mayAttempt(n *node) bool {
 	if h.request.isBatch && h.failureCount > 0 && len(h.inFlight) == 0 {
+		if h.request.refusedCount > 0 {
+			return h.pool.takeToken(h.pool.refusalBudget)
+		}
 		return h.pool.takeToken(h.pool.retryBudget)
 	}
 	for running := range h.inFlight {
@@ -251,8 +256,8 @@ func (h *hedgedCall) sendToNode(ctx context.Context, n *node, isWritten *atomic.
 // acceptReply transfers the context of the winning attempt to its body, and avoids the nodes that were much slower.
 func (h *hedgedCall) acceptReply(result attemptResult) *replyBody {
 	result.node.restore()
-	if cell := result.body.grant.Cell; cell != "" && h.request.cluster != "" && h.pool == h.pool.client.homePool {
-		h.pool.client.refreshFleetCopy(h.request.cluster, cell)
+	if cell := result.body.grant.Cell; cell != "" && h.request.cluster != "" {
+		h.pool.client.refreshCellMap(h.request.cluster, cell, h.pool)
 	}
 	result.body.cancel = h.inFlight[result.node].cancel
 	winnerStartTime := h.inFlight[result.node].startTime

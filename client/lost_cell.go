@@ -12,7 +12,7 @@ import (
 	"github.com/to-harbor/plimsoll/internal/fleet/cellmap"
 )
 
-// fleetCopyInterval is the time between two reads of the cell map by a client that has never been redirected.
+// fleetCopyInterval is the time between two reads of the cell map by a client that sends actions.
 const fleetCopyInterval = 30 * time.Second
 
 // fleetCopy lets a client that has never been redirected find the other cells once its own is lost. The client does not route
@@ -35,21 +35,25 @@ func mayBeLostCell(err error) bool {
 	return code == 0 || code == http.StatusServiceUnavailable
 }
 
-// refreshFleetCopy takes the cell that has replied at Options.Servers to a request for cluster. Only the first call
-// waits for the cell map, so that the first acknowledged batch can be sent again too.
-func (c *Client) refreshFleetCopy(cluster, homeCell string) {
+// refreshCellMap takes the cell that has replied at pool to a request for cluster. Once that cell is lost, only the cells that the
+// client knows can name its successor. Only the first copy is awaited, so that the first acknowledged batch can be sent again too.
+func (c *Client) refreshCellMap(cluster, cell string, pool *nodePool) {
 	now, dueTime := time.Now(), c.fleetCopy.dueTime.Load()
 	if now.UnixNano() < dueTime || !c.fleetCopy.dueTime.CompareAndSwap(dueTime, now.Add(fleetCopyInterval).UnixNano()) {
 		return
 	}
+	hasRoutes := len(c.routes.Load().CellMap().Cells) > 0
 	refresh := func() {
-		if cellMap, err := fetchCellMap(context.Background(), cluster, c.homePool); err == nil && cellMap.Revision > 0 {
-			c.fleetCopy.current.Store(&copiedCellMap{cellMap.Cells, homeCell})
-		} else {
+		switch cellMap, err := fetchCellMap(context.Background(), cluster, pool); {
+		case err != nil || cellMap.Revision == 0:
 			c.fleetCopy.dueTime.Store(time.Now().Add(routeRefreshInterval).UnixNano())
+		case hasRoutes:
+			_ = c.updateRoutesFrom(pool.nodes[0].url, &cellMap) // The next redirect reports an invalid cell map.
+		default:
+			c.fleetCopy.current.Store(&copiedCellMap{cellMap.Cells, cell})
 		}
 	}
-	if dueTime == 0 {
+	if dueTime == 0 && !hasRoutes {
 		refresh()
 	} else {
 		go refresh()
@@ -89,17 +93,4 @@ func (c *Client) listFormerQueues() map[*nodePool]*keptQueue {
 		delete(queues, pool)
 	}
 	return queues
-}
-
-// resendFormerQueues reports whether the listed servers have every batch of listFormerQueues.
-func (c *Client) resendFormerQueues(ctx context.Context) (isComplete bool) {
-	if ctx.Value(movedKey{}) != nil {
-		return true
-	}
-	for pool, queue := range c.listFormerQueues() {
-		if !c.resendMovedBatches(ctx, pool, queue) {
-			return false
-		}
-	}
-	return true
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"slices"
 	"strings"
+	"sync"
 	"sync/atomic"
 
 	"github.com/to-harbor/plimsoll/action"
@@ -13,14 +14,18 @@ import (
 type orderTicket struct {
 	// sequence is higher in a later batch.
 	sequence uint64
-	// acknowledged is closed once the batch is durable.
+	// acknowledged is closed once the whole batch is durable.
 	acknowledged chan struct{}
-	// predecessors are earlier batches that must be durable before this one is sent.
-	predecessors []*orderTicket
+	// durableClusters has the name of each cluster whose actions are durable in a batch that was split.
+	durableClusters sync.Map
+	// predecessors has, for earlier batches, the clusters whose actions must be durable there before they are sent in this one.
+	predecessors map[*orderTicket]map[*clusterOrder]bool
 	// clusters has those of the batch's actions.
 	clusters []*clusterOrder
 	// skipsActions is set for a batch with a snapshot, or with the start of a further epoch.
 	skipsActions bool
+	// onProgress, if it is set, is called after a change of durableClusters, and with the clusters that a cell keeps refusing.
+	onProgress func(refusedNames []string)
 }
 
 var lastTicketSequence atomic.Uint64
@@ -29,30 +34,55 @@ func newOrderTicket() *orderTicket {
 	return &orderTicket{sequence: lastTicketSequence.Add(1), acknowledged: make(chan struct{})}
 }
 
-func (t *orderTicket) isAcknowledged() bool {
+// isDurable reports whether the batch's actions of cluster are acknowledged.
+func (t *orderTicket) isDurable(cluster *clusterOrder) bool {
 	select {
 	case <-t.acknowledged:
 		return true
 	default:
-		return false
+		_, isDurable := t.durableClusters.Load(cluster.name)
+		return isDurable
 	}
 }
 
-// sendInOrder calls send once the predecessors are durable.
-func (t *orderTicket) sendInOrder(ctx context.Context, send func() error) error {
-	for _, predecessor := range t.predecessors {
-		select {
-		case <-predecessor.acknowledged:
-		case <-ctx.Done():
-			return ctx.Err()
+// reportProgress does nothing if t is nil.
+func (t *orderTicket) reportProgress(durableNames, refusedNames []string) {
+	if t == nil {
+		return
+	}
+	for _, name := range durableNames {
+		t.durableClusters.Store(name, true)
+	}
+	if t.onProgress != nil {
+		t.onProgress(refusedNames)
+	}
+}
+
+// waitForPredecessors returns the names of the clusters whose predecessors are not durable within splitDelay.
+func (t *orderTicket) waitForPredecessors(ctx context.Context) (isWaiting map[string]bool, err error) {
+	if len(t.predecessors) == 0 {
+		return nil, nil
+	}
+	waitContext, cancel := context.WithTimeout(ctx, splitDelay)
+	defer cancel()
+	isWaiting = map[string]bool{}
+	for earlier, clusters := range t.predecessors {
+		for cluster := range clusters {
+			if !earlier.isDurable(cluster) {
+				select {
+				case <-earlier.acknowledged:
+				case <-waitContext.Done():
+				}
+			}
+			if !earlier.isDurable(cluster) {
+				isWaiting[cluster.name] = true
+			}
 		}
 	}
-	t.predecessors = nil
-	err := send()
-	if err == nil {
-		close(t.acknowledged)
+	if len(isWaiting) == 0 {
+		t.predecessors = nil
 	}
-	return err
+	return isWaiting, ctx.Err()
 }
 
 // batchOrder keeps a snapshot, and the start of an epoch, behind the earlier batches of its cluster. Other actions can
@@ -60,6 +90,7 @@ func (t *orderTicket) sendInOrder(ctx context.Context, send func() error) error 
 type batchOrder map[string]*clusterOrder
 
 type clusterOrder struct {
+	name string
 	// These describe the last action. lastEpoch is its cluster field.
 	lastEpoch        string
 	lastVersion      int64
@@ -68,14 +99,23 @@ type clusterOrder struct {
 	epochPredecessors []*orderTicket
 	// tickets includes every unacknowledged batch that has an action of the cluster, oldest first.
 	tickets []*orderTicket
+	// refusedTickets includes every batch for which a cell keeps refusing the cluster. Only a Sender sets it, and it then stays non-nil.
+	refusedTickets []*orderTicket
+}
+
+func (c *clusterOrder) isRefused() bool {
+	for count := len(c.refusedTickets); count > 0 && c.refusedTickets[count-1].isDurable(c); count-- {
+		c.refusedTickets = slices.Delete(c.refusedTickets, count-1, count)
+	}
+	return len(c.refusedTickets) > 0
 }
 
 func (o batchOrder) findCluster(cluster string) *clusterOrder {
 	name, _ := action.SplitEpoch(cluster)
 	found := o[name]
 	if found == nil {
-		found = &clusterOrder{}
-		o[strings.Clone(name)] = found
+		found = &clusterOrder{name: strings.Clone(name)}
+		o[found.name] = found
 	}
 	return found
 }
@@ -84,8 +124,8 @@ func (o batchOrder) findCluster(cluster string) *clusterOrder {
 // new one if it must wait for a further batch. Other actions do so only for a later batch, so that a batch waits only for older ones.
 func (c *clusterOrder) canJoin(ticket *orderTicket, a *action.Action) bool {
 	_, isSnapshot := a.Body.(*action.Snapshot)
-	return !slices.ContainsFunc(c.listNewPredecessors(ticket, a), func(predecessor *orderTicket) bool {
-		return isSnapshot || a.Cluster != c.lastEpoch || predecessor.sequence > ticket.sequence
+	return !slices.ContainsFunc(c.listNewPredecessors(ticket, a), func(earlier *orderTicket) bool {
+		return ticket.predecessors[earlier] == nil && (isSnapshot || a.Cluster != c.lastEpoch || earlier.sequence > ticket.sequence)
 	})
 }
 
@@ -103,13 +143,21 @@ func (c *clusterOrder) listPredecessors(a *action.Action) []*orderTicket {
 
 func (c *clusterOrder) listNewPredecessors(ticket *orderTicket, a *action.Action) []*orderTicket {
 	return slices.DeleteFunc(slices.Clone(c.listPredecessors(a)), func(other *orderTicket) bool {
-		return other == ticket || other.isAcknowledged() || slices.Contains(ticket.predecessors, other)
+		return other == ticket || other.isDurable(c) || ticket.predecessors[other][c]
 	})
 }
 
 // addAction records that a is in the batch of ticket, which is new unless canJoin has allowed it.
 func (c *clusterOrder) addAction(ticket *orderTicket, a *action.Action) {
-	ticket.predecessors = append(ticket.predecessors, c.listNewPredecessors(ticket, a)...)
+	for _, earlier := range c.listNewPredecessors(ticket, a) {
+		if ticket.predecessors == nil {
+			ticket.predecessors = map[*orderTicket]map[*clusterOrder]bool{}
+		}
+		if ticket.predecessors[earlier] == nil {
+			ticket.predecessors[earlier] = map[*clusterOrder]bool{}
+		}
+		ticket.predecessors[earlier][c] = true
+	}
 	c.lastPredecessors = slices.Clone(c.listPredecessors(a))
 	c.lastVersion = a.Version
 	if _, isSnapshot := a.Body.(*action.Snapshot); isSnapshot || a.Cluster != c.lastEpoch && c.lastEpoch != "" {
@@ -118,9 +166,9 @@ func (c *clusterOrder) addAction(ticket *orderTicket, a *action.Action) {
 	if a.Cluster != c.lastEpoch {
 		c.epochPredecessors = slices.Clone(c.tickets)
 	}
-	c.epochPredecessors = slices.DeleteFunc(c.epochPredecessors, (*orderTicket).isAcknowledged)
+	c.epochPredecessors = slices.DeleteFunc(c.epochPredecessors, func(other *orderTicket) bool { return other.isDurable(c) })
 	if len(c.tickets) == 0 || c.tickets[len(c.tickets)-1] != ticket {
-		c.tickets = slices.DeleteFunc(c.tickets, func(other *orderTicket) bool { return other == ticket || other.isAcknowledged() })
+		c.tickets = slices.DeleteFunc(c.tickets, func(other *orderTicket) bool { return other == ticket || other.isDurable(c) })
 		c.tickets, ticket.clusters = append(c.tickets, ticket), append(ticket.clusters, c)
 	}
 	if a.Cluster != c.lastEpoch {

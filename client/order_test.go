@@ -64,9 +64,9 @@ func TestEveryBatchOfAnEpochWaitsForTheFormerEpoch(t *testing.T) {
 	for _, version := range []int64{2, 1, 3} {
 		predecessors := addBatch("eu-1@2", version).predecessors
 		require.Len(t, predecessors, 1)
-		require.Same(t, former, predecessors[0])
+		require.Contains(t, predecessors, former)
 	}
-	require.NoError(t, former.sendInOrder(t.Context(), func() error { return nil }))
+	close(former.acknowledged)
 	require.Empty(t, addBatch("eu-1@2", 4).predecessors)
 }
 

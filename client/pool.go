@@ -95,6 +95,8 @@ type nodePool struct {
 	refundedHedges chan struct{}
 	hedgeBudget    *rate.Limiter
 	retryBudget    *rate.Limiter
+	// refusalBudget is retryBudget for the batches of refused clusters, which must not delay the retries of the others.
+	refusalBudget  *rate.Limiter
 	budgetMutex    sync.Mutex
 	congestion     *congestionWindow
 	bulkBalancer   bulkBalancer
@@ -114,6 +116,7 @@ func (c *Client) newNodePool(servers []string) (*nodePool, error) {
 		refundedHedges:       make(chan struct{}, hedgeBudgetBurst),
 		hedgeBudget:          rate.NewLimiter(rate.Every(hedgeBudgetInterval), hedgeBudgetBurst),
 		retryBudget:          rate.NewLimiter(rate.Every(retryBudgetInterval), retryBudgetBurst),
+		refusalBudget:        rate.NewLimiter(rate.Every(retryBudgetInterval), retryBudgetBurst),
 		warningLimiter:       rate.Sometimes{Interval: 5 * time.Second},
 	}
 	for _, server := range servers {

@@ -90,6 +90,8 @@ type request struct {
 	// isBatch subjects the attempts to the budgets of the pool and the send slots of its nodes. accept must read the
 	// whole reply.
 	isBatch bool
+	// refusedCount is Batch.refusedCount.
+	refusedCount int
 	// streamableBatch, if set, is the content of the request, which a node's open stream carries instead.
 	streamableBatch *Batch
 	// roundRobin spreads requests over the nodes. Without it the first healthy node is preferred, so that
@@ -126,6 +128,8 @@ type replyBody struct {
 	// grant is that of the instance that has replied, or zero. hasArchive is the value of api.HeaderArchive.
 	grant      membership.Token
 	hasArchive bool
+	// formerGrant is the value of api.HeaderFormerGrant, or zero.
+	formerGrant membership.Token
 	// cancel releases the attempt and interrupts a concurrent read.
 	cancel context.CancelFunc
 	closer io.Closer
@@ -168,6 +172,7 @@ func (c *Client) attemptRequest(ctx context.Context, n *node, r *request) (*repl
 	body := &replyBody{Reader: buffered, node: n, cancel: func() { cancel(nil) }, closer: response.Body}
 	body.leaderHeader = response.Header.Get(api.HeaderLeader)
 	body.grant, _ = membership.ParseToken(response.Header.Get(api.HeaderGrant))
+	body.formerGrant, _ = membership.ParseToken(response.Header.Get(api.HeaderFormerGrant))
 	body.hasArchive = response.Header.Get(api.HeaderArchive) == "true"
 	if r.accept != nil {
 		if err := r.accept(body.Reader); err != nil {

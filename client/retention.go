@@ -12,6 +12,7 @@ import (
 
 	"github.com/to-harbor/plimsoll/action"
 	"github.com/to-harbor/plimsoll/api"
+	"github.com/to-harbor/plimsoll/internal/fleet/cellmap"
 	"github.com/to-harbor/plimsoll/internal/fleet/membership"
 )
 
@@ -37,6 +38,8 @@ type keptBatch struct {
 	grant membership.Token
 	// pending is the first api.Watermark.Pending that was requested after the acknowledgement, or 0.
 	pending uint64
+	// splitRoutes is the last cell map by which all clusters of the batch have one route, or nil. keptQueue.splitting guards it.
+	splitRoutes *cellmap.Index
 }
 
 func (b *keptBatch) getWeight() int { return cap(b.Body) + keptBatchOverheadBytes }
@@ -47,10 +50,12 @@ type keptQueue struct {
 	bytes   int
 	// hasEvicted says that the limit has dropped a batch which may not be archived.
 	hasEvicted bool
-	// polling serializes applyWatermark, and moving resendMovedBatches.
-	polling, moving sync.Mutex
-	wake            chan struct{}
-	stop            context.CancelFunc
+	// polling serializes applyWatermark, and splitting splitKeptBatches.
+	polling, splitting sync.Mutex
+	// movingTo has each *nodePool to which resendMovedBatches is sending.
+	movingTo sync.Map
+	wake     chan struct{}
+	stop     context.CancelFunc
 }
 
 func (q *keptQueue) deleteBatches(isDeleted func(*keptBatch) bool) {
@@ -73,15 +78,6 @@ type retention struct {
 // resendKey marks the context of batches that are kept already.
 type resendKey struct{}
 
-// movedKey marks the context of batches that pass to another queue. Its value is a movedBatches.
-type movedKey struct{}
-
-// movedBatches is what those batches keep of their former queue.
-type movedBatches struct {
-	keptAt     time.Time
-	hasEvicted bool
-}
-
 // CanResend reports whether the cell of cluster has an archive, and the client keeps every action that it has sent there and
 // that the archive lacks. After a restore from the archive, the client sends those again by itself.
 func (c *Client) CanResend(cluster string) bool {
@@ -103,11 +99,11 @@ func (c *Client) CanResendSince(ctx context.Context, cluster string, acknowledge
 	if !isKept || oldest.keptAt.After(acknowledgedAt) {
 		return false, nil
 	}
-	_, grant, err := fetchWatermark(ctx, pool)
+	watermark, err := fetchWatermark(ctx, pool)
 	if err != nil && IsRetryable(err) {
 		return false, err
 	}
-	return err == nil && grant.FleetID == oldest.grant.FleetID, nil
+	return err == nil && watermark.isSuccessorOf(oldest.grant), nil
 }
 
 // findOldestBatch returns a copy.
@@ -125,44 +121,64 @@ func (r *retention) findOldestBatch(pools ...*nodePool) (oldest keptBatch, isKep
 // WaitForResend returns once the cell of cluster answers, and has every action that the client keeps for its archive. A
 // snapshot must wait for that, because it would make a restored cell skip them. The client calls it for each batch with SkipsActions.
 func (c *Client) WaitForResend(ctx context.Context, cluster string) error {
-	for startTime := time.Now(); ctx.Value(resendKey{}) == nil; {
+	_, err := c.findConfirmedPool(ctx, cluster)
+	return err
+}
+
+// findConfirmedPool is WaitForResend, and returns the nodes that have those actions.
+func (c *Client) findConfirmedPool(ctx context.Context, cluster string) (*nodePool, error) {
+	for startTime := time.Now(); ; {
 		pool := c.findPool(cluster)
-		if c.resendFormerQueues(ctx) {
+		if c.collectMovedBatches(ctx, pool) {
 			if queue := c.retention.findUnconfirmedQueue(pool); queue == nil || c.applyWatermark(ctx, pool, queue) {
-				return nil
+				return pool, nil
 			}
-			_ = c.checkRoute(cluster, pool) // The next iteration takes the new route.
 		}
+		_ = c.checkRoute(cluster, pool) // The next iteration takes the new route.
 		if c.routes.Load().CellMap().Revision > 0 && c.routeRefreshLimiter.Allow() {
 			go c.reloadRoutes(context.WithoutCancel(ctx))
 		}
 		if err := waitBeforeRetry(ctx, startTime); err != nil {
-			return err
+			return nil, err
 		}
 	}
-	return nil
 }
 
 // postAfterResend is postBatch, except that a batch with SkipsActions is accepted only by an instance that has the kept batches.
 func (c *Client) postAfterResend(ctx context.Context, batch Batch) error {
 	if !batch.SkipsActions || ctx.Value(resendKey{}) != nil {
-		return c.postBatch(ctx, batch)
+		return c.postBatch(ctx, c.findPool(batch.Cluster), batch)
 	}
 	for startTime := time.Now(); ; {
-		if err := c.WaitForResend(ctx, batch.Cluster); err != nil {
+		pool, err := c.findConfirmedPool(ctx, batch.Cluster)
+		if err != nil {
 			return err
 		}
-		batch.expectedGrant = ""
-		if oldest, isKept := c.retention.findOldestBatch(c.findPool(batch.Cluster)); isKept {
-			batch.expectedGrant = oldest.grant.String()
-		}
-		if err := c.postBatch(ctx, batch); GetStatusCode(err) != http.StatusPreconditionFailed || batch.expectedGrant == "" {
+		batch.expectedGrant = c.retention.findExpectedGrant(pool)
+		if err := c.postBatch(ctx, pool, batch); GetStatusCode(err) != http.StatusPreconditionFailed || batch.expectedGrant == "" {
 			return err
 		}
 		if err := waitBeforeRetry(ctx, startTime); err != nil {
 			return err
 		}
 	}
+}
+
+// findExpectedGrant returns the earliest grant of the kept batches of pool, within the fleet of the oldest one, or "".
+func (r *retention) findExpectedGrant(pool *nodePool) string {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	queue := r.queues[pool]
+	if queue == nil || len(queue.batches) == 0 {
+		return ""
+	}
+	expected := queue.batches[0].grant
+	for _, kept := range queue.batches {
+		if kept.grant.FleetID == expected.FleetID && kept.grant.Term < expected.Term {
+			expected = kept.grant
+		}
+	}
+	return expected.String()
 }
 
 // findUnconfirmedQueue returns the queue of pool, unless it is empty or the instance that has all of it has just answered.
@@ -205,7 +221,8 @@ func (c *Client) keepBatch(ctx context.Context, pool *nodePool, batch Batch, rep
 		default:
 		}
 	}
-	kept := &keptBatch{Batch: batch, keptAt: time.Now(), grant: grant}
+	batch.ticket = nil
+	kept := &keptBatch{Batch: batch, keptAt: time.Now(), grant: grant, splitRoutes: batch.routes}
 	index := len(queue.batches)
 	if moved, isMoved := ctx.Value(movedKey{}).(movedBatches); isMoved {
 		kept.keptAt, queue.hasEvicted = moved.keptAt, queue.hasEvicted || moved.hasEvicted
@@ -234,7 +251,9 @@ func (c *Client) startQueue(pool *nodePool) *keptQueue {
 			case <-ctx.Done():
 				return
 			}
-			c.resendMovedBatches(ctx, pool, queue)
+			for target := range c.groupMovedBatches(pool, queue) {
+				c.resendMovedBatches(ctx, pool, queue, target)
+			}
 			// A source that sends nothing further must still find the cell that has taken over.
 			if oldest, isKept := c.retention.findOldestBatch(pool); isKept && !c.applyWatermark(ctx, pool, queue) {
 				_ = c.checkRoute(oldest.Cluster, pool)
@@ -272,49 +291,33 @@ func (r *retention) listBatches(queue *keptQueue) []*keptBatch {
 	return slices.Clone(queue.batches)
 }
 
-// resendMovedBatches passes the batches whose clusters have other servers now to the queue of those. The archive of a cell
-// that has just taken over a cluster does not have it yet. It reports false if a further call may have something to send.
-func (c *Client) resendMovedBatches(ctx context.Context, pool *nodePool, queue *keptQueue) bool {
-	if !queue.moving.TryLock() {
-		return false
-	}
-	defer queue.moving.Unlock()
-	hasMoved := map[string]bool{}
-	moved := slices.DeleteFunc(c.retention.listBatches(queue), func(kept *keptBatch) bool {
-		if _, isKnown := hasMoved[kept.Cluster]; !isKnown {
-			hasMoved[kept.Cluster] = c.findPool(kept.Cluster) != pool
-		}
-		return !hasMoved[kept.Cluster]
-	})
-	if len(moved) == 0 {
-		return true
-	}
-	c.retention.mutex.Lock()
-	ctx = context.WithValue(ctx, movedKey{}, movedBatches{moved[0].keptAt, queue.hasEvicted})
-	c.retention.mutex.Unlock()
-	isResent := map[*keptBatch]bool{}
-	isComplete := c.resendBatches(ctx, moved, func(kept *keptBatch) { isResent[kept] = true })
-	c.retention.mutex.Lock()
-	defer c.retention.mutex.Unlock()
-	queue.deleteBatches(func(kept *keptBatch) bool { return isResent[kept] })
-	return isComplete
+// instanceWatermark is the watermark of the instance that has grant. formerGrant is zero unless its cell has joined a fleet.
+type instanceWatermark struct {
+	api.Watermark
+	grant, formerGrant membership.Token
+}
+
+// isSuccessorOf reports whether the instance continues the history of the one that had earlier.
+func (w *instanceWatermark) isSuccessorOf(earlier membership.Token) bool {
+	return earlier.FleetID == w.grant.FleetID || earlier.FleetID == w.formerGrant.FleetID
 }
 
 // fetchWatermark returns a retryable error if the cell has no grant.
-func fetchWatermark(ctx context.Context, pool *nodePool) (watermark api.Watermark, grant membership.Token, err error) {
+func fetchWatermark(ctx context.Context, pool *nodePool) (watermark instanceWatermark, err error) {
 	body, err := pool.execute(ctx, &request{method: http.MethodGet, path: "/v1/actions/watermark", timeout: watermarkInterval, roundRobin: true})
 	if err != nil {
-		return watermark, grant, err
+		return watermark, err
 	}
 	defer body.Close()
-	if err := decodeDocument(&timedReader{body, queryTimeout}, &watermark); err != nil {
-		return watermark, grant, err
+	if err := decodeDocument(&timedReader{body, queryTimeout}, &watermark.Watermark); err != nil {
+		return watermark, err
 	}
 	grant, hasGrant := membership.ParseToken(watermark.Grant)
 	if !hasGrant {
-		return watermark, grant, fmt.Errorf("the watermark of %s has no grant", body.node.url)
+		return watermark, fmt.Errorf("the watermark of %s has no grant", body.node.url)
 	}
-	return watermark, grant, nil
+	watermark.grant, watermark.formerGrant = grant, body.formerGrant
+	return watermark, nil
 }
 
 // applyWatermark drops the batches that are archived, and sends again those that an earlier instance has acknowledged.
@@ -325,10 +328,11 @@ func (c *Client) applyWatermark(ctx context.Context, pool *nodePool, queue *kept
 	}
 	defer queue.polling.Unlock()
 	batches := c.retention.listBatches(queue)
-	watermark, grant, err := fetchWatermark(ctx, pool)
+	watermark, err := fetchWatermark(ctx, pool)
 	if err != nil {
 		return !IsRetryable(err)
 	}
+	grant := watermark.grant
 	c.retention.mutex.Lock()
 	for _, kept := range batches {
 		if kept.grant == grant && kept.pending == 0 {
@@ -340,7 +344,7 @@ func (c *Client) applyWatermark(ctx context.Context, pool *nodePool, queue *kept
 		queue.hasEvicted = queue.hasEvicted && !isArchived // Every evicted batch is older.
 		return isArchived || kept.grant == grant && watermark.Pending == 0
 	})
-	lost := slices.DeleteFunc(batches, func(kept *keptBatch) bool { return kept.grant == grant || kept.grant.FleetID != grant.FleetID })
+	lost := slices.DeleteFunc(batches, func(kept *keptBatch) bool { return kept.grant == grant || !watermark.isSuccessorOf(kept.grant) })
 	c.retention.mutex.Unlock()
 	return c.resendBatches(context.WithValue(ctx, resendKey{}, true), lost, func(kept *keptBatch) {
 		c.retention.mutex.Lock()

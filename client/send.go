@@ -4,14 +4,18 @@ import (
 	"bufio"
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"io"
+	"maps"
 	"net/http"
+	"slices"
 	"time"
 
 	"golang.org/x/sync/errgroup"
 
 	"github.com/to-harbor/plimsoll/action"
+	"github.com/to-harbor/plimsoll/internal/fleet/cellmap"
 )
 
 const (
@@ -32,10 +36,6 @@ const (
 // certificate. After an error some of the actions may be stored.
 func (c *Client) Send(ctx context.Context, actions []action.Action) error {
 	batches, tickets := c.encodeOrderedBatches(actions)
-	return c.sendBatches(ctx, batches, tickets)
-}
-
-func (c *Client) sendBatches(ctx context.Context, batches []Batch, tickets []*orderTicket) error {
 	if len(batches) == 1 {
 		return c.sendOrderedBatch(ctx, batches[0], tickets[0])
 	}
@@ -47,9 +47,39 @@ func (c *Client) sendBatches(ctx context.Context, batches []Batch, tickets []*or
 	return group.Wait()
 }
 
+// sendOrderedBatch sends the actions of each cluster once their predecessors are durable.
 func (c *Client) sendOrderedBatch(ctx context.Context, batch Batch, ticket *orderTicket) error {
-	batch.SkipsActions = ticket.skipsActions
-	return ticket.sendInOrder(ctx, func() error { return c.SendBatch(ctx, batch) })
+	batch.SkipsActions, batch.ticket = ticket.skipsActions, ticket
+	err := c.sendAfterPredecessors(ctx, batch, ticket, len(ticket.clusters))
+	if err == nil {
+		close(ticket.acknowledged)
+	}
+	return err
+}
+
+// sendAfterPredecessors takes a batch with the clusterCount clusters of ticket that are not sent yet.
+func (c *Client) sendAfterPredecessors(ctx context.Context, batch Batch, ticket *orderTicket, clusterCount int) error {
+	for {
+		isWaiting, err := ticket.waitForPredecessors(ctx)
+		switch {
+		case err != nil:
+			return err
+		case len(isWaiting) == 0:
+			return c.SendBatch(ctx, batch)
+		case len(isWaiting) == clusterCount:
+			continue
+		}
+		parts, err := splitBatch(batch, func(name string) bool { return isWaiting[name] })
+		if err != nil {
+			return err
+		}
+		return sendParts(ctx, parts, func(ctx context.Context, mustWait bool, part Batch) error {
+			if mustWait {
+				return c.sendAfterPredecessors(ctx, part, ticket, len(isWaiting))
+			}
+			return c.SendBatch(ctx, part)
+		})
+	}
 }
 
 // SendBatch is Send for a body that is already encoded.
@@ -57,6 +87,9 @@ func (c *Client) SendBatch(ctx context.Context, batch Batch) error {
 	startTime := time.Now()
 	for redirectCount := 0; ; redirectCount++ {
 		err := c.postAfterResend(ctx, batch)
+		if refusal, isRefused := errors.AsType[*lastingRefusalError](err); isRefused {
+			return c.sendRefusedBatch(ctx, batch, refusal.names)
+		}
 		redirect := findRedirect(err)
 		if redirect == nil {
 			return err
@@ -64,20 +97,16 @@ func (c *Client) SendBatch(ctx context.Context, batch Batch) error {
 		if err := c.updateRoutesFrom(redirect.Server, redirect.Reply.CellMap); err != nil {
 			return err
 		}
-		actions, decodeErr := batch.decodeActions()
-		if decodeErr != nil {
-			return fmt.Errorf("decode a redirected batch: %w", decodeErr)
+		parts, splitErr := splitBatch(batch, c.routes.Load().FindRoute)
+		if splitErr != nil {
+			return splitErr
 		}
-		batches, tickets := c.encodeOrderedBatches(actions)
-		for index := range batches {
-			// The start of an epoch is not evident from one batch.
-			tickets[index].skipsActions = tickets[index].skipsActions || batch.SkipsActions
-			batches[index].LeaseHolder, batches[index].SkipsActions = batch.LeaseHolder, tickets[index].skipsActions
+		if len(parts) != 1 {
+			return sendParts(ctx, parts, func(ctx context.Context, _ cellmap.Route, part Batch) error { return c.SendBatch(ctx, part) })
 		}
-		if len(batches) != 1 {
-			return c.sendBatches(ctx, batches, tickets)
+		for _, part := range parts {
+			batch = part.Batch
 		}
-		batch = batches[0]
 		// Two cells redirect to each other only while their cell maps differ.
 		if redirectCount >= maxRedirects {
 			c.homePool.warningLimiter.Do(func() { c.options.Logger.Warn("cells disagree on an owner", "error", err) })
@@ -91,20 +120,39 @@ func (c *Client) SendBatch(ctx context.Context, batch Batch) error {
 	}
 }
 
+// sendRefusedBatch lets the other clusters of batch go on. Their actions are durable, but only an acknowledgement says whether
+// the client must keep them for an archive.
+func (c *Client) sendRefusedBatch(ctx context.Context, batch Batch, refusedNames map[string]bool) error {
+	batch.ticket.reportProgress(nil, slices.Collect(maps.Keys(refusedNames)))
+	parts, err := splitBatch(batch, func(name string) bool { return refusedNames[name] })
+	if err != nil {
+		return err
+	}
+	return sendParts(ctx, parts, func(ctx context.Context, isRefused bool, part Batch) error {
+		part.refusedCount = 0
+		if isRefused {
+			part.refusedCount = len(parts[true].names)
+		}
+		return c.SendBatch(ctx, part)
+	})
+}
+
 // GetBatchInterval returns the least time between two small batches that the cell of cluster asks each source for. It is
 // 0 unless that cell has many busy sources. A Sender follows it, and so should a program that streams with SendBatch.
 func (c *Client) GetBatchInterval(cluster string) time.Duration {
 	return time.Duration(c.findPool(cluster).batchInterval.Load())
 }
 
-func (c *Client) postBatch(ctx context.Context, batch Batch) error {
-	pool := c.findPool(batch.Cluster)
+func (c *Client) postBatch(ctx context.Context, pool *nodePool, batch Batch) error {
 	bodyBytes := len(batch.Body)
 	if batch.Compressed {
 		bodyBytes *= typicalCompressionRatio
 	}
 	if c.options.Compress {
 		batch = batch.Compress()
+	}
+	if batch.refusedCount > 0 {
+		return postToPool(ctx, pool, batch, bodyBytes) // It has had its turn, and newer batches can wait for it in the cell.
 	}
 	return pool.congestion.runRequest(ctx, len(batch.Body), func() error { return postToPool(ctx, pool, batch, bodyBytes) })
 }
@@ -121,6 +169,7 @@ func postToPool(ctx context.Context, pool *nodePool, batch Batch, bodyBytes int)
 		timeout:       sendTimeout + time.Duration(bodyBytes)*sendTimeoutPerMiB>>20,
 		hedgeDelay:    hedgeDelay,
 		isBatch:       true,
+		refusedCount:  batch.refusedCount,
 		roundRobin:    true,
 		prefersLeader: bodyBytes < minBulkBytes,
 		retry:         true,

@@ -58,7 +58,7 @@ type Sender struct {
 	mutex sync.Mutex
 	// progress is signalled when a request ends.
 	progress   *sync.Cond
-	queues     map[cellmap.Route]*sendQueue
+	queues     map[queueKey]*sendQueue
 	order      batchOrder
 	batchCount uint64
 }
@@ -69,7 +69,7 @@ func (c *Client) NewSender(options SenderOptions) *Sender {
 	options.MaxBatchBytes = min(cmp.Or(options.MaxBatchBytes, defaultBatchBytes), action.MaxRequestBytes/2)
 	options.MaxInFlightBytes = cmp.Or(options.MaxInFlightBytes, 32<<20)
 	options.MaxBufferedBytes = cmp.Or(options.MaxBufferedBytes, 64<<20)
-	s := &Sender{client: c, options: options, queues: map[cellmap.Route]*sendQueue{}, order: batchOrder{}}
+	s := &Sender{client: c, options: options, queues: map[queueKey]*sendQueue{}, order: batchOrder{}}
 	s.progress = sync.NewCond(&s.mutex)
 	s.ctx, s.stop = context.WithCancelCause(context.Background())
 	context.AfterFunc(s.ctx, s.wakeWaiters)
@@ -84,25 +84,26 @@ func (s *Sender) Add(ctx context.Context, actions ...action.Action) error {
 	defer s.mutex.Unlock()
 	defer s.dispatchAll()
 	routes := s.client.routes.Load()
-	var queue *sendQueue
+	var shared *sendQueue
 	for i := range actions {
 		a := &actions[i]
-		if route := routes.FindRoute(a.Cluster); queue == nil || queue.route != route {
-			queue = s.findQueue(route)
+		if route := routes.FindRoute(a.Cluster); shared == nil || shared.route != route {
+			shared = s.findQueue(route)
 		}
 		if heartbeat, isHeartbeat := a.Body.(*action.Heartbeat); isHeartbeat {
-			queue.addHeartbeat(action.Action{
+			s.addHeartbeat(shared, action.Action{
 				Cluster: strings.Clone(a.Cluster), Version: a.Version, Time: a.Time, Body: &action.Heartbeat{Identity: strings.Clone(heartbeat.Identity)},
 			})
 			continue
 		}
-		if !queue.hasSpace() {
+		if !shared.hasSpace() {
 			s.dispatchAll()
-			if err := s.waitUntil(ctx, queue.hasSpace); err != nil {
+			if err := s.waitUntil(ctx, shared.hasSpace); err != nil {
 				return err
 			}
 		}
-		queue.addAction(a, routes)
+		cluster := s.order.findCluster(a.Cluster)
+		s.selectQueue(shared, cluster).addAction(a, cluster, routes)
 	}
 	return s.Err()
 }
@@ -115,7 +116,17 @@ func (s *Sender) Add(ctx context.Context, actions ...action.Action) error {
 func (s *Sender) Heartbeat(cluster string, version int64) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	s.findQueue(s.client.routes.Load().FindRoute(cluster)).addHeartbeat(action.Action{Cluster: cluster, Version: version, Body: &action.Heartbeat{}})
+	s.addHeartbeat(s.findQueue(s.client.routes.Load().FindRoute(cluster)), action.Action{Cluster: cluster, Version: version, Body: &action.Heartbeat{}})
+}
+
+// addHeartbeat drops the heartbeat of a refused cluster, whose cell would wait for the actions up to its version and then skip them.
+func (s *Sender) addHeartbeat(shared *sendQueue, heartbeat action.Action) {
+	name, _ := action.SplitEpoch(heartbeat.Cluster)
+	if cluster := s.order[name]; cluster == nil {
+		shared.addHeartbeat(heartbeat)
+	} else if !cluster.isRefused() {
+		s.selectQueue(shared, cluster).addHeartbeat(heartbeat)
+	}
 }
 
 // HasDeliveredHeartbeat reports whether a cell has acknowledged any heartbeat of the sender.
@@ -161,15 +172,34 @@ func (s *Sender) Close() {
 }
 
 func (s *Sender) findQueue(route cellmap.Route) *sendQueue {
-	if s.queues[route] == nil {
-		s.queues[route] = &sendQueue{sender: s, route: route}
+	key := queueKey{route: route}
+	if s.queues[key] == nil {
+		queue := &sendQueue{sender: s, queueKey: key}
+		s.queues[key], queue.shared = queue, queue
 	}
-	return s.queues[route]
+	return s.queues[key]
+}
+
+// selectQueue returns shared, unless cluster is refused or still has the backlog of a refusal.
+func (s *Sender) selectQueue(shared *sendQueue, cluster *clusterOrder) *sendQueue {
+	if cluster.refusedTickets == nil {
+		return shared
+	}
+	key := queueKey{shared.route, cluster}
+	if s.queues[key] == nil && cluster.isRefused() && shared.clusterQueueCount < maxClusterQueues {
+		s.queues[key] = &sendQueue{sender: s, queueKey: key, shared: shared}
+		shared.clusterQueueCount++
+	}
+	return cmp.Or(s.queues[key], shared)
 }
 
 func (s *Sender) dispatchAll() {
-	for _, queue := range s.queues {
+	for key, queue := range s.queues {
 		queue.dispatchBatches()
+		if key.cluster != nil && queue.isDoneThrough(s.batchCount) {
+			delete(s.queues, key)
+			queue.shared.clusterQueueCount--
+		}
 	}
 }
 

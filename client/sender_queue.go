@@ -23,8 +23,9 @@ const (
 	congestedBatchCount = 4
 	congestedInterval   = 50 * time.Millisecond
 	heartbeatLifetime   = time.Second
-	// refusalDelay is the age from which a batch that the cell refuses for some of its clusters stops holding back the others.
-	refusalDelay = 500 * time.Millisecond
+	// maxClusterQueues bounds the queues of single clusters in each route. An overloaded action log refuses thousands of
+	// clusters, and a request for each would add to its load.
+	maxClusterQueues = 64
 )
 
 // queuedBatch is a batch that is not acknowledged yet.
@@ -35,12 +36,8 @@ type queuedBatch struct {
 	createdAt time.Time
 	actionIDs []ActionID
 	ticket    *orderTicket
-	// routes is the cell map by which the batch was started.
-	routes *cellmap.Index
 	// startOffset is sendQueue.sentBytes before this batch was sent.
 	startOffset int64
-	// isRefused is set once the cell has refused some of its clusters for refusalDelay.
-	isRefused bool
 }
 
 // heartbeatBatch holds the newest heartbeat of each cluster.
@@ -50,10 +47,19 @@ type heartbeatBatch struct {
 	heartbeats map[string]action.Action
 }
 
-// sendQueue holds the batches of one route. Sender.mutex guards it.
+// queueKey has a cluster only for the queue of a refused one.
+type queueKey struct {
+	route   cellmap.Route
+	cluster *clusterOrder
+}
+
+// sendQueue holds the batches of one route, or those of one cluster that its cell has refused. Sender.mutex guards it.
 type sendQueue struct {
 	sender *Sender
-	route  cellmap.Route
+	queueKey
+	// shared is the queue of the route, which can be this one. It counts the bytes and queues of the whole route.
+	shared            *sendQueue
+	clusterQueueCount int
 	// inFlight and waiting are in order of number. Actions are appended to the last waiting batch.
 	inFlight, waiting []*queuedBatch
 	// rerouted has left inFlight, in order of number, because of a cluster that has another route now or is refused.
@@ -69,9 +75,14 @@ type sendQueue struct {
 	inFlightHeartbeats, waitingHeartbeats *heartbeatBatch
 }
 
-func (q *sendQueue) hasSpace() bool { return q.bufferedBytes < q.sender.options.MaxBufferedBytes }
+func (q *sendQueue) hasSpace() bool {
+	return q.shared.bufferedBytes < q.sender.options.MaxBufferedBytes
+}
 
 func (q *sendQueue) isWindowOpen() bool {
+	if q.cluster != nil && q.cluster.isRefused() {
+		return false
+	}
 	return len(q.inFlight) == 0 ||
 		len(q.inFlight) < maxInFlightBatches && q.sentBytes-q.inFlight[0].startOffset < int64(q.sender.options.MaxInFlightBytes)
 }
@@ -99,22 +110,22 @@ func (q *sendQueue) isDoneThrough(number uint64) bool {
 		(q.waitingHeartbeats == nil || q.waitingHeartbeats.number > number)
 }
 
-func (q *sendQueue) addAction(a *action.Action, routes *cellmap.Index) {
+func (q *sendQueue) addAction(a *action.Action, order *clusterOrder, routes *cellmap.Index) {
 	s := q.sender
-	order := s.order.findCluster(a.Cluster)
 	if lastIndex := len(q.waiting) - 1; lastIndex < 0 || q.isFull(q.waiting[lastIndex]) || !order.canJoin(q.waiting[lastIndex].ticket, a) {
 		s.batchCount++
-		q.waiting = append(q.waiting, &queuedBatch{number: s.batchCount, createdAt: time.Now(), ticket: newOrderTicket(), routes: routes, Batch: Batch{
+		q.waiting = append(q.waiting, &queuedBatch{number: s.batchCount, createdAt: time.Now(), ticket: newOrderTicket(), Batch: Batch{
 			Body:     make([]byte, 0, q.lastBatchBytes+q.lastBatchBytes/16),
 			Encoding: s.client.options.Encoding,
 			Cluster:  strings.Clone(a.Cluster),
+			routes:   routes,
 		}})
 	}
 	batch := q.waiting[len(q.waiting)-1]
 	order.addAction(batch.ticket, a)
 	previousBytes := len(batch.Body)
 	batch.appendAction(a)
-	q.bufferedBytes += len(batch.Body) - previousBytes
+	q.shared.bufferedBytes += len(batch.Body) - previousBytes
 	if s.options.OnAcknowledged != nil {
 		cluster := batch.Cluster
 		if cluster != a.Cluster {
@@ -132,7 +143,9 @@ func (q *sendQueue) skipReroutedBatches() {
 	routes := q.sender.client.routes.Load()
 	isRerouted := func(cluster *clusterOrder) bool { return routes.FindRoute(cluster.lastEpoch) != q.route }
 	isSkipped := func(batch *queuedBatch) bool {
-		return batch.isRefused && len(q.sender.order) > 1 || batch.routes != routes && slices.ContainsFunc(batch.ticket.clusters, isRerouted)
+		isAwaited := func(cluster *clusterOrder) bool { return !cluster.isRefused() && !batch.ticket.isDurable(cluster) }
+		return q.cluster == nil && !slices.ContainsFunc(batch.ticket.clusters, isAwaited) ||
+			batch.routes != routes && slices.ContainsFunc(batch.ticket.clusters, isRerouted)
 	}
 	for len(q.inFlight) > 0 && isSkipped(q.inFlight[0]) {
 		q.rerouted = append(q.rerouted, q.inFlight[0])
@@ -187,26 +200,25 @@ func (q *sendQueue) deferUntilInterval() bool {
 	return true
 }
 
-// clusterRefusalKey has a function that is called for each reply with api.Error.RefusedClusters.
-type clusterRefusalKey struct{}
-
-func reportClusterRefusal(ctx context.Context, err error) {
-	refusal, isReply := errors.AsType[*StatusError](err)
-	if report, isSet := ctx.Value(clusterRefusalKey{}).(func()); isSet && isReply && len(refusal.Reply.RefusedClusters) > 0 {
-		report()
+// recordRefusal holds back the further actions of each cluster in names until those in the batch of ticket are durable. A
+// Sender of one cluster has no other to protect.
+func (s *Sender) recordRefusal(ticket *orderTicket, names []string) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for _, name := range names {
+		if cluster := s.order[name]; cluster != nil && len(s.order) > 1 {
+			cluster.refusedTickets = append(cluster.refusedTickets, ticket)
+		}
 	}
+	s.dispatchAll()
 }
 
 func (q *sendQueue) deliverBatch(batch *queuedBatch) {
 	s := q.sender
-	ctx := context.WithValue(s.ctx, clusterRefusalKey{}, func() {
-		s.mutex.Lock()
-		defer s.mutex.Unlock()
-		batch.isRefused = time.Since(batch.createdAt) >= refusalDelay
-		q.dispatchBatches()
-	})
-	err := s.client.sendOrderedBatch(ctx, batch.Batch, batch.ticket)
-	s.requests.Done() // OnAcknowledged may call Close, which waits for the requests.
+	batch.ticket.onProgress = func(refusedNames []string) { s.recordRefusal(batch.ticket, refusedNames) }
+	err := s.client.sendOrderedBatch(s.ctx, batch.Batch, batch.ticket)
+	batch.ticket.onProgress = nil // The order keeps the ticket, but must not keep the body.
+	s.requests.Done()             // OnAcknowledged may call Close, which waits for the requests.
 	if err != nil {
 		s.stop(err)
 		return
@@ -222,9 +234,9 @@ func (q *sendQueue) deliverBatch(batch *queuedBatch) {
 	defer s.mutex.Unlock()
 	isDelivered := func(other *queuedBatch) bool { return other == batch }
 	q.inFlight, q.rerouted = slices.DeleteFunc(q.inFlight, isDelivered), slices.DeleteFunc(q.rerouted, isDelivered)
-	q.bufferedBytes -= len(batch.Body)
+	q.shared.bufferedBytes -= len(batch.Body)
 	q.isTimerSet = false // The interval may have become shorter.
-	q.dispatchBatches()
+	s.dispatchAll()
 	s.progress.Broadcast()
 }
 
