@@ -44,11 +44,8 @@ var causeHeadlines = map[ledger.Cause]string{
 
 // describe returns the incident as it stands.
 func (r *Record) describe() api.Incident {
-	if r.Membership != nil {
-		return r.describeGroup(&config.Filter{})
-	}
-	described := r.Incident
-	if len(r.members.slots) == 0 {
+	described := r.describeOutline()
+	if r.Membership != nil || len(r.members.slots) == 0 {
 		return described
 	}
 	ranked := r.members.rankMembers()
@@ -57,9 +54,18 @@ func (r *Record) describe() api.Incident {
 		listed = append(listed, r.members.getMember(index))
 		described.Subjects = append(described.Subjects, listed[len(listed)-1].IncidentSubject)
 	}
-	described.ActiveCount += r.members.countSlots(func(slot *memberSlot) bool { return slot.isActive })
 	described.Summary = r.formatSummary(listed[0].Summary)
 	described.Description = strings.Join(r.listDescriptionLines(listed, cmp.Or(described.ActiveCount, len(ranked))), "\n")
+	return described
+}
+
+// describeOutline is describe without what it decodes from the members.
+func (r *Record) describeOutline() api.Incident {
+	if r.Membership != nil {
+		return r.describeGroup(&config.Filter{})
+	}
+	described := r.Incident
+	described.ActiveCount += r.members.countSlots(func(slot *memberSlot) bool { return slot.isActive })
 	return described
 }
 

@@ -5,7 +5,6 @@
 package incident
 
 import (
-	"cmp"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -28,6 +27,8 @@ type Tracker struct {
 	// findPeerStart is the last argument of SetPeerStartLookup.
 	findPeerStart func(name string, limit time.Time) time.Time
 	byteCount     atomic.Int64
+	// listMutex lets only one reader of a list compete with the publisher for mutex.
+	listMutex sync.Mutex
 
 	areLimitsUndecided atomic.Bool
 }
@@ -67,28 +68,6 @@ func (t *Tracker) updateClusters(update func(*State)) {
 	if t.state.LastEvent != lastEvent || t.state.LastAlertSeq != lastAlertSeq {
 		t.listener()
 	}
-}
-
-// List returns the open incidents that match filter, newest first. If includeResolved is set, the retained resolved
-// ones follow.
-func (t *Tracker) List(filter api.IncidentFilter, includeResolved bool) []api.Incident {
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	var incidents []api.Incident
-	for open := range t.state.iterateOpen() {
-		if open.matchesFilter(&filter) {
-			incidents = append(incidents, open.describe())
-		}
-	}
-	slices.SortFunc(incidents, func(a, b api.Incident) int { return cmp.Or(b.OpenedAt.Compare(a.OpenedAt), cmp.Compare(a.ID, b.ID)) })
-	if includeResolved {
-		for _, resolved := range slices.Backward(t.state.Resolved) {
-			if resolved.matchesFilter(&filter) && !t.state.isSuperseded(resolved) {
-				incidents = append(incidents, resolved.describe())
-			}
-		}
-	}
-	return incidents
 }
 
 // Find returns the open or retained incident id.

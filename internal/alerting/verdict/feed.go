@@ -3,6 +3,7 @@ package verdict
 import (
 	"bytes"
 	"fmt"
+	"weak"
 
 	"github.com/to-harbor/plimsoll/internal/base/kv"
 )
@@ -56,18 +57,20 @@ func (f *feed) expireUpTo(seq uint64) error {
 	return f.store.DeleteRange(indexPrefix, indexPrefix.WithNumber(seq/partitionAlertCount))
 }
 
-// lineReader returns alerts by seq, and keeps the last block that it decompressed.
+// lineReader returns alerts by seq. It keeps the last block that it decompressed only until the next garbage collection,
+// because thousands of readers can wait for their clients, and a block can have megabytes.
 type lineReader struct {
 	feed        *feed
 	blockNumber uint64
-	lines       [][]byte
+	lines       weak.Pointer[[][]byte]
 }
 
 func (r *lineReader) readLine(seq uint64) ([]byte, error) {
 	if beforeTail := r.feed.getSeqBeforeTail(); seq > beforeTail {
 		return r.feed.Tail[seq-beforeTail-1].line, nil
 	}
-	if number := (seq - 1) / blockAlertCount; r.lines == nil || number != r.blockNumber {
+	lines := r.lines.Value()
+	if number := (seq - 1) / blockAlertCount; lines == nil || number != r.blockNumber {
 		data, err := r.feed.store.Get(blockPrefix.WithNumber(number))
 		if err == nil {
 			data, err = blockDecompressor.DecodeAll(data, nil)
@@ -75,11 +78,11 @@ func (r *lineReader) readLine(seq uint64) ([]byte, error) {
 		if err != nil {
 			return nil, fmt.Errorf("read alert block %d: %w", number, err)
 		}
-		lines := bytes.SplitAfter(data, []byte{'\n'})
-		if len(lines)-1 != blockAlertCount {
-			return nil, fmt.Errorf("alert block %d has %d alerts, expected %d", number, len(lines)-1, blockAlertCount)
+		lines = new(bytes.SplitAfter(data, []byte{'\n'}))
+		if len(*lines)-1 != blockAlertCount {
+			return nil, fmt.Errorf("alert block %d has %d alerts, expected %d", number, len(*lines)-1, blockAlertCount)
 		}
-		r.blockNumber, r.lines = number, lines
+		r.blockNumber, r.lines = number, weak.Make(lines)
 	}
-	return r.lines[(seq-1)%blockAlertCount], nil
+	return bytes.Clone((*lines)[(seq-1)%blockAlertCount]), nil
 }

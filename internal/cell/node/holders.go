@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"math"
 	"slices"
 	"time"
 
@@ -24,6 +23,11 @@ const (
 	// futureTolerance is how far a client's "now", or the time of an entry, may be ahead of this node's cell time.
 	futureTolerance = 10 * time.Second
 )
+
+// HoldingBytes is about the memory of one element of an api.HolderList.
+const HoldingBytes = 1 << 10
+
+func (n *Node) getMaxHolderCount() int { return int(n.options.MemoryLimitBytes / 8 / HoldingBytes) }
 
 const retentionAdvice = "A node has no history from before a restore or a copy of a peer's checkpoint, and otherwise keeps it within --history-age and --history-size"
 
@@ -89,6 +93,7 @@ func (n *Node) ListHolders(ctx context.Context, query api.HolderQuery) (list api
 func (n *Node) searchHolders(start *history, verdicts *verdict.Store, query api.HolderQuery) (api.HolderList, error) {
 	name, _ := action.SplitEpoch(query.Cluster)
 	search := intervals.NewHolderSearch(query, start.getStartTime())
+	search.MaxHolderCount = n.getMaxHolderCount()
 	err := start.replayCluster(name, n.GetCellTime().Add(futureTolerance), search)
 	if err != nil && !errors.Is(err, intervals.ErrComplete) {
 		return api.HolderList{}, err
@@ -169,8 +174,8 @@ func (n *Node) readCopiedHolders(ctx context.Context, name string, filter api.Ho
 		return ledgerHolders{}, err
 	}
 	defer copied.Close()
-	holders, _ := copied.ListHolders(filter, math.MaxInt)
-	return ledgerHolders{state.Epoch, state.Version, holders, copied.Coverage()}, nil
+	holders, err := intervals.CollectHolders(copied, filter, n.getMaxHolderCount())
+	return ledgerHolders{state.Epoch, state.Version, holders, copied.Coverage()}, err
 }
 
 // addStartTimes sets the start times that a replay of at most maxDatingBytes yields. It does not wait for another query.

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"math"
 	"net/http"
+	"slices"
 	"strings"
 	"time"
 
@@ -13,6 +14,7 @@ import (
 	"github.com/to-harbor/plimsoll/api"
 	"github.com/to-harbor/plimsoll/internal/alerting/console"
 	"github.com/to-harbor/plimsoll/internal/alerting/display"
+	"github.com/to-harbor/plimsoll/internal/alerting/incident"
 	"github.com/to-harbor/plimsoll/internal/alerting/verdict"
 	"github.com/to-harbor/plimsoll/internal/engine/ledger"
 )
@@ -32,7 +34,7 @@ func (s *Server) newView(ctx context.Context, filter api.IncidentFilter) *consol
 	_, err := s.confirmRead(ctx)
 	view := &console.View{Status: s.selectStatus(ctx, s.reader.GetStatus()), Filter: filter, HasScope: getScope(ctx) != nil}
 	view.IsConfirmed = err == nil && view.Status.Ready
-	view.OpenIncidents = s.listIncidents(ctx, &view.Status, api.IncidentFilter{Cluster: filter.Cluster}, false)
+	view.OpenIncidents = s.listIncidents(ctx, &view.Status, api.IncidentFilter{Cluster: filter.Cluster}, false, false)
 	if view.IsConfirmed {
 		view.NameWarning = s.describeUnknownNames(ctx, &view.Status, filter)
 	}
@@ -64,7 +66,7 @@ func (s *Server) getConsoleOverview(w http.ResponseWriter, r *http.Request) erro
 		return err
 	}
 	overview := console.Overview{View: view, Now: s.node.GetCellTime(), Incidents: console.IncidentList{View: view}}
-	overview.Incidents.SetRows(s.listIncidents(r.Context(), &view.Status, view.Filter, false))
+	s.setIncidentRows(r.Context(), &overview.Incidents)
 	if overview.Alerts, err = s.listConsoleAlerts(r.Context(), view, 0); err != nil {
 		return err
 	}
@@ -183,9 +185,23 @@ func (s *Server) getConsoleIncidents(w http.ResponseWriter, r *http.Request) (er
 	if list.View, err = s.readView(r, p); err != nil {
 		return err
 	}
-	list.SetRows(s.listIncidents(r.Context(), &list.Status, list.Filter, list.IncludeResolved))
+	s.setIncidentRows(r.Context(), &list)
 	list.MayOmitResolved = list.IncludeResolved && s.options.Incidents.IsResolvedHistoryFull()
 	return console.WriteView(w, "incidents", &list)
+}
+
+// setIncidentRows describes only the incidents of the page, unless it has a search.
+func (s *Server) setIncidentRows(ctx context.Context, list *console.IncidentList) {
+	list.SetRows(s.listIncidents(ctx, &list.Status, list.Filter, list.IncludeResolved, list.Search != ""))
+	list.Incidents = slices.Clone(list.Incidents) // The page must not keep the whole list.
+	annotate := incident.NewAnnotator(&list.Status)
+	for index, outline := range list.Incidents {
+		described, isKnown := s.options.Incidents.Find(outline.ID)
+		annotate(&described)
+		if selected, isVisible := getScope(ctx).SelectIncident(described); isKnown && isVisible {
+			list.Incidents[index] = selected
+		}
+	}
 }
 
 func (s *Server) getConsoleIncident(w http.ResponseWriter, r *http.Request) error {

@@ -18,6 +18,7 @@ import (
 	"github.com/to-harbor/plimsoll/internal/cell/ingest"
 	"github.com/to-harbor/plimsoll/internal/cell/node"
 	"github.com/to-harbor/plimsoll/internal/engine/cluster"
+	"github.com/to-harbor/plimsoll/internal/engine/offline/intervals"
 	"github.com/to-harbor/plimsoll/internal/fleet"
 )
 
@@ -37,6 +38,7 @@ var statusCodes = []struct {
 	{node.ErrRejected, http.StatusConflict},
 	{node.ErrTooLarge, http.StatusRequestEntityTooLarge},
 	{node.ErrTooManyClusters, http.StatusRequestEntityTooLarge},
+	{intervals.ErrTooManyHolders, http.StatusBadRequest},
 	{node.ErrInvalid, http.StatusBadRequest},
 	{node.ErrOverloaded, http.StatusTooManyRequests},
 	{node.ErrUnavailable, http.StatusServiceUnavailable},

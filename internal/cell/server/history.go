@@ -1,11 +1,15 @@
 package server
 
 import (
+	"bufio"
+	"bytes"
+	"encoding/json"
 	"math"
 	"net/http"
 
 	"github.com/to-harbor/plimsoll/action"
 	"github.com/to-harbor/plimsoll/api"
+	"github.com/to-harbor/plimsoll/internal/cell/node"
 )
 
 // maxHistoryQueries bounds the queries for holders, usage and reports that run or wait for the node's one replay.
@@ -38,7 +42,44 @@ func (s *Server) getHolders(w http.ResponseWriter, r *http.Request) error {
 	if err != nil {
 		return err
 	}
-	return writeJSON(w, list)
+	return s.writeHolders(w, r, list)
+}
+
+// writeHolders is writeJSON without a buffer for the whole document, which can have hundreds of megabytes.
+func (s *Server) writeHolders(w http.ResponseWriter, r *http.Request, list api.HolderList) error {
+	selected, isVisible := selectDocument(w, list)
+	if !isVisible {
+		return errOutsideScope
+	}
+	list = selected.(api.HolderList)
+	holders := list.Holders
+	recordHeldBytes(w, len(holders)*node.HoldingBytes)
+	list.Holders = []api.Holding{}
+	empty, err := json.Marshal(list)
+	if err != nil {
+		return err
+	}
+	const closing = "]}" // Holders is the last field.
+	return s.streamLines(w, r, func(stream *lineStream) error {
+		w.Header().Set("Content-Type", "application/json")
+		// The buffer keeps its first error.
+		buffer := bufio.NewWriterSize(streamWriter{stream}, feedWriteBytes)
+		_, _ = buffer.Write(bytes.TrimSuffix(empty, []byte(closing)))
+		for index := range holders {
+			encoded, err := json.Marshal(&holders[index])
+			if err != nil {
+				return err
+			}
+			if index > 0 {
+				_ = buffer.WriteByte(',')
+			}
+			if _, err := buffer.Write(encoded); err != nil {
+				return err
+			}
+		}
+		_, _ = buffer.WriteString(closing + "\n")
+		return buffer.Flush()
+	})
 }
 
 // getResourceHours does not redirect, because a cell also counts the time before a cluster moved away.

@@ -28,21 +28,45 @@ var silenceIDPattern = regexp.MustCompile(`^[A-Za-z0-9_-]{1,64}$`)
 func (s *Server) getIncidents(w http.ResponseWriter, r *http.Request) error {
 	p := readParameters(r)
 	filter, includeResolved, allowStale := p.getIncidentFilter(), p.getBool("resolved"), p.getBool("allow_stale")
-	var incidents []api.Incident
+	var annotate func(*api.Incident)
 	err := s.readCluster(r, p, filter.Cluster, s.selectConfirmation(allowStale), func() error {
-		incidents = s.listIncidents(r.Context(), new(s.reader.GetStatus()), filter, includeResolved)
+		annotate = incident.NewAnnotator(new(s.reader.GetStatus()))
 		return nil
 	})
 	if err != nil {
 		return err
 	}
-	return writeDocuments(s, w, r, incidents)
+	return s.streamLines(w, r, func(stream *lineStream) error {
+		for listed := range s.options.Incidents.Iterate(filter, includeResolved) {
+			annotate(&listed)
+			if err := stream.writeDocument(&listed); err != nil {
+				return err
+			}
+		}
+		// The incidents of a cluster that has left meanwhile are absent.
+		if filter.Cluster != "" {
+			return s.options.Ownership.CheckRead(filter.Cluster)
+		}
+		return nil
+	})
 }
 
-func (s *Server) listIncidents(ctx context.Context, status *api.Status, filter api.IncidentFilter, includeResolved bool) []api.Incident {
-	incidents := s.options.Incidents.List(filter, includeResolved)
-	incident.AnnotateIncidents(incidents, status)
-	return getScope(ctx).SelectIncidents(incidents)
+// listIncidents returns only outlines, unless needsText is set or the scope of ctx selects by subjects.
+func (s *Server) listIncidents(ctx context.Context, status *api.Status, filter api.IncidentFilter, includeResolved, needsText bool) []api.Incident {
+	if !needsText && !getScope(ctx).HasTenants() {
+		outlines := s.options.Incidents.ListOutlines(filter, includeResolved)
+		incident.AnnotateIncidents(outlines, status)
+		return getScope(ctx).SelectIncidents(outlines)
+	}
+	var incidents []api.Incident
+	annotate := incident.NewAnnotator(status)
+	for listed := range s.options.Incidents.Iterate(filter, includeResolved) {
+		annotate(&listed)
+		if selected, isVisible := getScope(ctx).SelectIncident(listed); isVisible {
+			incidents = append(incidents, selected)
+		}
+	}
+	return incidents
 }
 
 func (s *Server) annotateIncident(found api.Incident) api.Incident {

@@ -25,6 +25,8 @@ const (
 	// maxConcurrentQueries. Above that limit its reply is aborted.
 	slowReaderDelay = 250 * time.Millisecond
 	maxSlowReaders  = 1024
+	// maxSlowReaderBytes bounds what their replies keep in memory.
+	maxSlowReaderBytes = 256 << 20
 	// Logs, checkpoints and peers get a quarter of the file descriptors, but at least minReservedDescriptors as long as that
 	// leaves a quarter to the API.
 	minReservedDescriptors = 4096

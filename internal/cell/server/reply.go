@@ -13,11 +13,13 @@ import (
 // writeTimeout ends a reply whose client has stopped reading.
 const writeTimeout = 30 * time.Second
 
+var errOutsideScope = newHTTPError(http.StatusNotFound, "the tenants and clusters of the token have no such record")
+
 // writeJSON replies 200 with document.
 func writeJSON(w http.ResponseWriter, document any) error {
 	document, isVisible := selectDocument(w, document)
 	if !isVisible {
-		return newHTTPError(http.StatusNotFound, "the tenants and clusters of the token have no such record")
+		return errOutsideScope
 	}
 	return writeJSONWithCode(w, http.StatusOK, document)
 }

@@ -111,6 +111,7 @@ type Server struct {
 	querySlots         *semaphore.Weighted
 	followerCount      atomic.Int64
 	slowReaderCount    atomic.Int64
+	slowReaderBytes    atomic.Int64
 	backlogScans       backlogScans
 	downloadCount      atomic.Int64
 	historyQueryCount  atomic.Int64

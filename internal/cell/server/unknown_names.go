@@ -7,6 +7,7 @@ import (
 	"maps"
 	"slices"
 	"strings"
+	"unicode/utf8"
 
 	"github.com/agnivade/levenshtein"
 
@@ -59,9 +60,7 @@ func (s *Server) describeUnknownName(ctx context.Context, clusters []string, kin
 	var suggestions []string
 	for _, clusterName := range clusters {
 		candidates, _ := readLedgerValue(ctx, s, clusterName, kind.listNames) // The warning holds without suggestions too.
-		suggestions = append(suggestions, slices.DeleteFunc(candidates, func(candidate string) bool {
-			return levenshtein.ComputeDistance(candidate, name) > maxSuggestionDistance
-		})...)
+		suggestions = append(suggestions, slices.DeleteFunc(candidates, func(candidate string) bool { return ctx.Err() != nil || !isSimilarName(candidate, name) })...)
 	}
 	slices.Sort(suggestions)
 	suggestions = slices.Compact(suggestions)
@@ -77,6 +76,11 @@ func (s *Server) describeUnknownName(ctx context.Context, clusters []string, kin
 		warning += " Similar names: " + display.Escape(strings.Join(suggestions[:min(len(suggestions), maxSuggestionCount)], ", ")) + "."
 	}
 	return warning
+}
+
+// isSimilarName compares the lengths first, because the cost of an edit distance is their product.
+func isSimilarName(a, b string) bool {
+	return max(len(a)-len(b), len(b)-len(a)) <= maxSuggestionDistance*utf8.UTFMax && levenshtein.ComputeDistance(a, b) <= maxSuggestionDistance
 }
 
 // readLedgerValue returns the zero value for a cluster without a ledger.

@@ -2,7 +2,9 @@ package intervals
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
+	"math"
 	"slices"
 	"sort"
 	"time"
@@ -22,6 +24,8 @@ type evaluation struct{ lastVersion, microseconds int64 }
 type HolderSearch struct {
 	progress
 	query api.HolderQuery
+	// MaxHolderCount is the argument of CollectHolders.
+	MaxHolderCount int
 	// completeSince is a time after all input in the checkpoint, or zero for a replay from the empty state.
 	completeSince time.Time
 	// ledger and ledgerEpoch are those to which evaluations belongs.
@@ -52,7 +56,7 @@ type HolderSearch struct {
 
 // NewHolderSearch returns the observer for a query with a time or a version.
 func NewHolderSearch(query api.HolderQuery, completeSince time.Time) *HolderSearch {
-	return &HolderSearch{query: query, completeSince: completeSince}
+	return &HolderSearch{query: query, completeSince: completeSince, MaxHolderCount: math.MaxInt}
 }
 
 // ObserveInput precedes an input of the time at.
@@ -122,12 +126,16 @@ func (s *HolderSearch) captureHolders() error {
 	case !action.SelectsCluster(s.query.Cluster, s.ledgerEpoch):
 		return fmt.Errorf("epoch %s at %s: %w; the ledger was that of %s", s.query.Cluster, FormatTime(s.query.Time), verdict.ErrNotFound, s.ledgerEpoch)
 	}
+	holders, err := CollectHolders(s.ledger, s.query.HolderFilter, s.MaxHolderCount)
+	if err != nil {
+		return err
+	}
 	version := s.ledger.Version()
 	s.list = &api.HolderList{Cluster: s.ledgerEpoch, Version: version, Time: s.query.Time.UTC(), FollowedVersion: version}
 	if s.query.Version != 0 {
 		s.list.Time = s.findTime(version)
 	}
-	s.holders, s.open = listHolders(s.ledger, s.query.HolderFilter), map[ledger.HolderID]*api.Holding{}
+	s.holders, s.open = holders, map[ledger.HolderID]*api.Holding{}
 	for _, holding := range s.holders {
 		holding.StartTime = s.findTime(holding.StartVersion)
 		s.open[ledger.GetHolderID(holding)] = holding
@@ -137,6 +145,20 @@ func (s *HolderSearch) captureHolders() error {
 	}
 	s.evaluations, s.momentCoverageGaps = nil, slices.Clone(s.coverage.open[:])
 	return nil
+}
+
+// ErrTooManyHolders is in the error of CollectHolders.
+var ErrTooManyHolders = errors.New("too many holders")
+
+// CollectHolders returns the holders of source that match filter, unless there are more than maxCount.
+func CollectHolders(source *ledger.Ledger, filter api.HolderFilter, maxCount int) (holders []*api.Holding, err error) {
+	for holding := range source.IterateHolders(filter) {
+		if len(holders) == maxCount {
+			return nil, fmt.Errorf("%w: more than %d match, which is the limit for the node's --memory-limit; select a node, a pool or a tenant", ErrTooManyHolders, maxCount)
+		}
+		holders = append(holders, holding)
+	}
+	return holders, nil
 }
 
 // findTime returns the time of an evaluated version, or the zero time if the replay began after it.
