@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"net/http"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -95,6 +96,8 @@ func (f *remediateFlags) remediateIncident(command *cobra.Command, cell *client.
 		return exitUnchecked
 	case f.planID != "" && f.planID != plan.ID:
 		return fmt.Errorf("the plan %s is stale: the ledger now gives the plan %s; nothing was changed", f.planID, plan.ID)
+	case f.apply && f.planID == "" && plan.HasUnknownRole():
+		return fmt.Errorf("the plan evicts a pod whose role is unknown; check it, and pass --plan %s to apply it; nothing was changed", plan.ID)
 	case f.apply && len(plan.Cordons)+len(plan.Evictions) > 0:
 		err = f.applyPlan(command, cell, name, plan)
 	}
@@ -131,7 +134,17 @@ func buildPlan(ctx context.Context, cell *client.Client, name string, incident *
 	if err != nil {
 		return nil, fmt.Errorf("download the ledger of cluster %s: %w", name, err)
 	}
-	return response.BuildPlan(incident, state)
+	status, err := cell.ClusterStatus(ctx, name)
+	if err != nil {
+		return nil, err
+	}
+	return response.BuildPlan(incident, state, response.History{Epochs: status.Clusters, FindAlert: func(id string) (*api.Alert, error) {
+		alert, err := cell.Alert(ctx, id)
+		if code := client.GetStatusCode(err); code == http.StatusNotFound || code == http.StatusGone {
+			return nil, nil
+		}
+		return &alert, err
+	}})
 }
 
 func (f *remediateFlags) printPlan(output io.Writer, plan *response.Plan) error {

@@ -44,8 +44,10 @@ type Pod struct {
 	Name      string `json:"name"`
 	Node      string `json:"node"`
 	Tenant    string `json:"tenant,omitempty"`
-	// IsOffender reports that the pod took what was not free, or is where it must not be. Any other pod is a victim.
-	IsOffender bool `json:"offender"`
+	// IsOffender reports that the pod took what was not free, or is where it must not be. Any other pod is a victim,
+	// unless IsRoleUnknown says that the order of the charges is not known.
+	IsOffender    bool `json:"offender"`
+	IsRoleUnknown bool `json:"role_unknown,omitempty"`
 }
 
 // Condition is a standing condition of the incident.
@@ -66,6 +68,11 @@ type Condition struct {
 // ClearsIncident reports whether no condition of the incident stands after the evictions.
 func (p *Plan) ClearsIncident() bool {
 	return p.UnlistedCount == 0 && !slices.ContainsFunc(p.Conditions, func(c Condition) bool { return !c.IsCleared })
+}
+
+// HasUnknownRole reports whether the plan evicts a pod that may have fitted.
+func (p *Plan) HasUnknownRole() bool {
+	return slices.ContainsFunc(p.Evictions, func(pod Pod) bool { return pod.IsRoleUnknown })
 }
 
 // IsClearing reports whether finding is one that the plan clears.
@@ -106,15 +113,17 @@ type planner struct {
 	// findings has the standing conditions before any eviction, with all their holders.
 	findings []api.Finding
 	// pods has every pod that has been seen to hold one of them.
-	pods       map[string]Pod
-	isOffender map[string]bool
+	pods   map[string]Pod
+	roles  map[string]role
+	lookup alertLookup
 	// evicted is in the order of selection. Those of unproven may turn out to be needless.
 	evicted, unproven []string
 }
 
 // BuildPlan plans for incident on state, the export of its cluster's present ledger.
-func BuildPlan(incident *api.Incident, state []byte) (*Plan, error) {
-	p := planner{Plan: Plan{Incident: incident.ID, IsSmallest: true}, state: state, incident: incident, pods: map[string]Pod{}, isOffender: map[string]bool{}}
+func BuildPlan(incident *api.Incident, state []byte, history History) (*Plan, error) {
+	p := planner{Plan: Plan{Incident: incident.ID, IsSmallest: true}, state: state, incident: incident, pods: map[string]Pod{}, roles: map[string]role{}}
+	p.lookup = alertLookup{History: history, alerts: map[string]*api.Alert{}}
 	var standingCount int
 	err := simulate(state, func(s *simulation) {
 		p.findConditions(s)
@@ -122,6 +131,9 @@ func BuildPlan(incident *api.Incident, state []byte) (*Plan, error) {
 		}
 		standingCount = len(p.listStanding(s))
 	})
+	if p.lookup.err != nil {
+		return nil, fmt.Errorf("read the alerts of cluster %s: %w", incident.Cluster, p.lookup.err)
+	}
 	if err == nil {
 		err = p.pruneEvictions(standingCount)
 	}
@@ -136,21 +148,34 @@ func BuildPlan(incident *api.Incident, state []byte) (*Plan, error) {
 
 func (p *planner) findConditions(s *simulation) {
 	p.Cluster, p.Version = p.incident.Cluster, s.Version()
-	scopes := newScopeSet(p.incident)
+	scopes, findings := newScopeSet(p.incident), slices.DeleteFunc(s.Findings(), func(finding api.Finding) bool { return finding.Excepted })
 	var keys []api.ConditionKey
-	for _, finding := range s.Findings() {
-		p.Cluster = finding.Cluster
-		if !finding.Excepted && scopes.contains(&finding.Evidence) {
-			keys = append(keys, getConditionKey(&finding.Evidence))
+	isSelected := map[api.ConditionKey]bool{}
+	selectKey := func(key api.ConditionKey) {
+		if !isSelected[key] {
+			keys, isSelected[key] = append(keys, key), true
 		}
 	}
-	p.UnlistedCount = p.incident.ActiveCount
+	for _, finding := range findings {
+		p.Cluster = finding.Cluster
+		if scopes.contains(&finding.Evidence) {
+			selectKey(getConditionKey(&finding.Evidence))
+		}
+	}
+	p.UnlistedCount, p.lookup.epoch = p.incident.ActiveCount, p.Cluster
 	for _, listed := range p.incident.Subjects {
-		// An incident such as cluster-unchecked has no condition in the ledger, and nor has a group of omitted subjects.
-		if listed.Active && rules.Find(listed.Rule) != nil && listed.Subject != (api.Subject{}) {
+		switch {
+		case !listed.Active || rules.Find(listed.Rule) == nil: // An incident such as cluster-unchecked has no condition in the ledger.
+		case listed.Subject != (api.Subject{}):
 			p.UnlistedCount--
-			if key := rules.NewConditionKey(listed.Rule, listed.Subject); !slices.Contains(keys, key) {
-				keys = append(keys, key)
+			selectKey(rules.NewConditionKey(listed.Rule, listed.Subject))
+		default:
+			// It stands for the subjects that an alert omits, and is active while any condition of its rule is.
+			p.UnlistedCount--
+			for _, finding := range findings {
+				if hasConditionOf(listed.Rule, &finding) {
+					selectKey(getConditionKey(&finding.Evidence))
+				}
 			}
 		}
 	}
@@ -184,28 +209,31 @@ func (p *planner) evictNext(s *simulation) bool {
 				demands = append(demands, added)
 			}
 		case evictNewest:
-			// The oldest holder keeps what it had.
+			p.assignConflictRoles(&finding, holders)
 			for _, newer := range slices.Backward(holders[min(len(holders), 1):]) {
 				if len(newer.pods) > 0 {
 					pods, p.unproven = append(pods, newer.pods...), append(p.unproven, newer.pods...)
+					p.raiseRole(newer.pods, newer.role)
 					break
 				}
 			}
 		case evictAll, evictSubject:
 			for _, holder := range holders {
 				pods = append(pods, holder.pods...)
+				p.raiseRole(holder.pods, roleOffender)
 			}
 		case evictNone:
 		}
 	}
-	for _, pod := range pods {
-		p.isOffender[pod] = true
-	}
 	if len(pods) == 0 && len(demands) > 0 {
 		var isSmallest bool
-		pods, isSmallest = selectPods(demands, p.isOffender)
+		mayBeOffender := map[string]bool{}
+		for pod, assigned := range p.roles {
+			mayBeOffender[pod] = assigned != roleVictim
+		}
+		pods, isSmallest = selectPods(demands, mayBeOffender)
 		p.IsSmallest = p.IsSmallest && isSmallest
-		// A charge can outlast the pods that it is listed with, as that of a shared device does.
+		// These pods can make earlier evictions needless.
 		if len(p.evicted) > 0 {
 			p.unproven = slices.Concat(p.evicted, pods)
 		}
@@ -224,7 +252,7 @@ func (p *planner) listHolders(s *simulation, finding *api.Finding) (holders []ch
 		listed = []api.Holder{{Pod: finding.Subject.Pod, Claim: finding.Subject.Claim}}
 	}
 	for _, holder := range listed {
-		added := charge{s.listPods(holder), holder.Charge, holder.Version, formatHolder(holder)}
+		added := charge{pods: s.listPods(finding.Subject, holder), amount: holder.Charge, version: holder.Version, holder: formatHolder(holder)}
 		for _, id := range added.pods {
 			pod, _ := s.FindPod(id)
 			p.pods[id] = Pod{UID: id, Namespace: pod.Namespace, Name: cmp.Or(pod.Name, id), Node: pod.Node, Tenant: pod.Tenant}
@@ -237,7 +265,7 @@ func (p *planner) listHolders(s *simulation, finding *api.Finding) (holders []ch
 	return holders
 }
 
-// buildDemand also marks the offenders: the holders since the incident's first alert that did not fit beside the older ones.
+// buildDemand also assigns the roles.
 func (p *planner) buildDemand(finding *api.Finding, holders []charge) (built demand, isFeasible bool) {
 	if finding.Counter == nil {
 		return built, false
@@ -246,18 +274,14 @@ func (p *planner) buildDemand(finding *api.Finding, holders []charge) (built dem
 	if !isNumber {
 		return built, false
 	}
-	limit, firstVersion := big.NewInt(finding.Counter.Limit), getAlertVersion(p.incident.FirstAlertID, p.Cluster)
-	built.excess = new(big.Int).Sub(used, limit)
-	available, sparesVictims := new(big.Int), false
+	built.excess = used.Sub(used, big.NewInt(finding.Counter.Limit))
+	p.assignExcessRoles(finding, holders, built.excess)
+	// No victim makes room for an offender without a pod, such as a claim whose pod is not bound yet.
+	sparesVictims := slices.ContainsFunc(holders, func(holder charge) bool { return holder.role != roleVictim && len(holder.pods) == 0 })
+	available := new(big.Int)
 	for _, holder := range slices.Backward(holders) {
-		isOffender := firstVersion > 0 && holder.version >= firstVersion && used.Cmp(limit) > 0
-		used.Sub(used, big.NewInt(holder.amount))
-		for _, pod := range holder.pods {
-			p.isOffender[pod] = p.isOffender[pod] || isOffender
-		}
-		// No victim makes room for an offender without a pod, such as a claim whose pod is not bound yet.
-		sparesVictims = sparesVictims || isOffender && len(holder.pods) == 0
-		if len(holder.pods) > 0 && (isOffender || !sparesVictims) {
+		p.raiseRole(holder.pods, holder.role)
+		if len(holder.pods) > 0 && (holder.role != roleVictim || !sparesVictims) {
 			built.charges = append(built.charges, holder)
 			available.Add(available, big.NewInt(holder.amount))
 		}
@@ -269,7 +293,7 @@ func (p *planner) buildDemand(finding *api.Finding, holders []charge) (built dem
 func (p *planner) pruneEvictions(standingCount int) error {
 	slices.Sort(p.unproven)
 	p.unproven = slices.Compact(p.unproven)
-	slices.SortStableFunc(p.unproven, func(a, b string) int { return compareRoles(p.isOffender[b], p.isOffender[a]) })
+	slices.SortStableFunc(p.unproven, func(a, b string) int { return cmp.Compare(p.roles[a], p.roles[b]) })
 	p.IsSmallest = p.IsSmallest && len(p.unproven) <= maxPruningTrials
 	for _, tried := range p.unproven[:min(len(p.unproven), maxPruningTrials)] {
 		others := slices.DeleteFunc(slices.Clone(p.evicted), func(pod string) bool { return pod == tried })
@@ -283,17 +307,6 @@ func (p *planner) pruneEvictions(standingCount int) error {
 		}
 	}
 	return nil
-}
-
-// compareRoles orders an offender before a victim.
-func compareRoles(isOffender, isOtherOffender bool) int {
-	switch {
-	case isOffender == isOtherOffender:
-		return 0
-	case isOffender:
-		return -1
-	}
-	return 1
 }
 
 // evaluatePlan applies the selected evictions to a new copy of the ledger, which alone decides what the plan says it clears.
@@ -335,7 +348,7 @@ func (p *planner) evaluatePlan(s *simulation) {
 	p.Cordons = slices.Sorted(maps.Keys(cordons))
 	for _, id := range slices.Sorted(maps.Keys(p.pods)) {
 		pod := p.pods[id]
-		pod.IsOffender = p.isOffender[id]
+		pod.IsOffender, pod.IsRoleUnknown = p.roles[id] == roleOffender, p.roles[id] == roleUnknown
 		if kept[id] {
 			p.Kept = append(p.Kept, pod)
 		} else if slices.Contains(p.evicted, id) {
@@ -344,7 +357,7 @@ func (p *planner) evaluatePlan(s *simulation) {
 	}
 	p.ID = fmt.Sprintf("%x", sha256.Sum256(fmt.Appendf(nil, "%q %q %q", p.Incident, p.Cordons, slices.Sorted(slices.Values(p.evicted)))))[:12]
 	slices.SortStableFunc(p.Evictions, func(a, b Pod) int {
-		return cmp.Or(compareRoles(a.IsOffender, b.IsOffender), cmp.Compare(a.Namespace, b.Namespace), cmp.Compare(a.Name, b.Name))
+		return cmp.Or(cmp.Compare(p.roles[b.UID], p.roles[a.UID]), cmp.Compare(a.Namespace, b.Namespace), cmp.Compare(a.Name, b.Name))
 	})
 }
 

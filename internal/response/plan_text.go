@@ -44,9 +44,12 @@ func (p *Plan) WriteText(w io.Writer) error {
 		text.addLine("Evict %s:", english.Plural(len(p.Evictions), "pod", ""))
 		rows := [][]string{{"  POD", "TENANT", "NODE", "ROLE"}}
 		for _, pod := range p.Evictions {
-			rows = append(rows, []string{"  " + pod.Namespace + "/" + pod.Name, pod.Tenant, pod.Node, formatRole(pod.IsOffender)})
+			rows = append(rows, []string{"  " + pod.Namespace + "/" + pod.Name, pod.Tenant, pod.Node, pod.formatRole()})
 		}
 		text.addTable(rows)
+		if p.HasUnknownRole() {
+			text.addLine("The order of some charges is not known, so a pod with the role unknown may have fitted.")
+		}
 		if !p.IsSmallest {
 			text.addLine("The search ended at its bound, so a smaller set may exist.")
 		}
@@ -75,6 +78,13 @@ func (p *Plan) WriteText(w io.Writer) error {
 	}
 	_, err := io.WriteString(w, text.String())
 	return err
+}
+
+func (p *Pod) formatRole() string {
+	if p.IsRoleUnknown {
+		return "unknown"
+	}
+	return formatRole(p.IsOffender)
 }
 
 func formatRole(isOffender bool) string {

@@ -17,6 +17,7 @@ type charge struct {
 	version int64
 	// holder is text such as "claim acme-prod/train-4".
 	holder string
+	role   role
 }
 
 // demand is a counter whose use must fall by excess.

@@ -3,6 +3,7 @@ package response
 import (
 	"bytes"
 	"errors"
+	"math"
 	"slices"
 	"strings"
 
@@ -47,12 +48,14 @@ func getHolderPod(holder string) string {
 	return pod
 }
 
-// listPods returns the live pods that must all end for holder to end. It is empty if no eviction ends holder.
-func (s *simulation) listPods(holder api.Holder) []string {
+// listPods returns the live pods that must all end for the charge of holder on subject to end. It is empty if no eviction ends that.
+func (s *simulation) listPods(subject api.Subject, holder api.Holder) []string {
 	pod := holder.Pod
 	switch {
 	case holder.Holder != "":
 		pod = getHolderPod(holder.Holder)
+	case pod == "" && subject.Pool != "" && subject.Counter != "" && subject.Device == "":
+		return s.listDevicePods(subject.Pool, holder.Device)
 	case pod == "":
 		return s.ListClaimPods(holder.Claim)
 	}
@@ -60,6 +63,23 @@ func (s *simulation) listPods(holder api.Holder) []string {
 		return []string{pod}
 	}
 	return nil
+}
+
+// listDevicePods is listPods for a pool's counter, on which the oldest claim of a device stands for all that share it.
+func (s *simulation) listDevicePods(pool, device string) (pods []string) {
+	holdings, _ := s.ListHolders(api.HolderFilter{Pool: pool, Device: device}, math.MaxInt)
+	for _, holding := range holdings {
+		if !slices.ContainsFunc(holding.Devices, func(held api.HeldDevice) bool { return held.Hold == api.HoldExclusive || held.Hold == api.HoldShare }) {
+			continue
+		}
+		claimPods := s.ListClaimPods(holding.Claim)
+		if len(claimPods) == 0 {
+			return nil
+		}
+		pods = append(pods, claimPods...)
+	}
+	slices.Sort(pods)
+	return slices.Compact(pods)
 }
 
 // evictPods ends pods, and then releases each of their claims that has no other pod, as Kubernetes does.

@@ -74,6 +74,18 @@ func TestOutlinesOfIncidentsHaveTheirState(t *testing.T) {
 	}
 }
 
+func TestPublisherRunsBetweenTheIncidentsOfAList(t *testing.T) {
+	s := startServerWithIncidents(t, 2)
+	var alertCounts []int
+	for listed := range s.handler.options.Incidents.Iterate(api.IncidentFilter{Cluster: "eu-0"}, false) {
+		if alertCounts = append(alertCounts, listed.AlertCount); len(alertCounts) == 1 {
+			s.checkActions(t, `{"cluster":"eu-0","version":5,"actor":"actor-1","bind":{"pod":"q1","namespace":"n","node":"node-1","requests":{"cpu":2}}}
+{"cluster":"eu-0","version":6,"actor":"actor-2","bind":{"pod":"q2","namespace":"n","node":"node-2","requests":{"cpu":2}}}`)
+		}
+	}
+	require.Equal(t, []int{1, 2}, alertCounts)
+}
+
 func TestSlowReadersOfLargeDocumentsShareABudget(t *testing.T) {
 	s := &Server{querySlots: semaphore.NewWeighted(maxConcurrentQueries)}
 	var readers sync.WaitGroup

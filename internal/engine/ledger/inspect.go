@@ -22,8 +22,11 @@ type Pod struct {
 func (l *Ledger) GetTime() time.Time { return l.context.Now }
 
 // InspectCondition returns the finding of the condition with key, whether or not it was reported. That of a node, pool,
-// quota or named counter has all its direct holders, in no order.
+// quota or named counter has all its direct holders, in no order. The version of a holder from an earlier epoch is 0 for the
+// last action of the previous epoch, and counts back from there.
 func (l *Ledger) InspectCondition(key api.ConditionKey) (api.Finding, bool) {
+	l.context.OrdersEarlierEpochs = true
+	defer func() { l.context.OrdersEarlierEpochs = false }()
 	finding, found := l.tracker.InspectCondition(key, l.getHeader())
 	l.finishRead(&finding)
 	return finding, found

@@ -11,6 +11,7 @@ import (
 	apierrors "k8s.io/apimachinery/pkg/api/errors"
 	metav1 "k8s.io/apimachinery/pkg/apis/meta/v1"
 	"k8s.io/apimachinery/pkg/types"
+	"k8s.io/client-go/kubernetes/scheme"
 	coreclient "k8s.io/client-go/kubernetes/typed/core/v1"
 
 	"github.com/to-harbor/plimsoll/internal/response"
@@ -110,10 +111,12 @@ func (e *Executor) runSteps(ctx context.Context, plan *response.Plan, dryRun []s
 		reportChange("Cordoned " + node)
 	}
 	for _, pod := range plan.Evictions {
-		err := e.Client.Pods(pod.Namespace).EvictV1(ctx, &policyv1.Eviction{
+		// Admission webhooks learn of a dry run only from the query, which EvictV1 cannot set.
+		err := e.Client.RESTClient().Post().Namespace(pod.Namespace).Resource("pods").Name(pod.Name).SubResource("eviction").
+			VersionedParams(&metav1.CreateOptions{DryRun: dryRun}, scheme.ParameterCodec).Body(&policyv1.Eviction{
 			ObjectMeta:    metav1.ObjectMeta{Namespace: pod.Namespace, Name: pod.Name},
 			DeleteOptions: &metav1.DeleteOptions{DryRun: dryRun, Preconditions: metav1.NewUIDPreconditions(pod.UID)},
-		})
+		}).Do(ctx).Error()
 		if err != nil {
 			return fmt.Errorf("evict pod %s/%s: %w%s", pod.Namespace, pod.Name, err, describeCauses(err))
 		}

@@ -46,6 +46,8 @@ type Context struct {
 	EpochBase Stamp
 	// NewestVersion is that of the epoch's last action, in this batch or an earlier one.
 	NewestVersion int64
+	// OrdersEarlierEpochs makes GetVersion count back from 0 through the earlier epochs. It is set only during an inspection.
+	OrdersEarlierEpochs bool
 	// HasViews reports that a frozen view may still be read, and FreezeCount is the number of views so far.
 	HasViews    bool
 	FreezeCount uint64
@@ -67,7 +69,7 @@ func (c *Context) CompareStamps(a, b Stamp) int { return cmp.Compare(c.getAge(b)
 
 // GetVersion returns the version of a stamp, or 0 if it belongs to an earlier epoch.
 func (c *Context) GetVersion(stamp Stamp) int64 {
-	if c.getAge(stamp) >= uint64(c.NewestVersion) {
+	if c.getAge(stamp) >= uint64(c.NewestVersion) && !c.OrdersEarlierEpochs {
 		return 0
 	}
 	return stamp - c.EpochBase

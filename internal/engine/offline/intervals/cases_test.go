@@ -185,6 +185,15 @@ func TestPodOnAnUnknownNodeHasTheUnitsOfAnotherNode(t *testing.T) {
 	require.Equal(t, map[string]float64{"cpu": 1}, listHours(t, log, api.UsageQuery{Tenant: "acme", Since: getHour(1), Until: getHour(3)}))
 }
 
+func TestSearchRefusesMoreHoldersThanItsLimit(t *testing.T) {
+	log := []entry{newEntry(t, 1, "eu", 1, putNamespace, putNode, formatBind("p"), formatBind("q"))}
+	for limit, expected := range map[int]error{1: intervals.ErrTooManyHolders, 2: nil} {
+		search := intervals.NewHolderSearch(api.HolderQuery{Cluster: "eu", Time: getHour(2)}, time.Time{})
+		search.MaxHolderCount = limit
+		require.ErrorIs(t, replayLog(t, log, search), expected)
+	}
+}
+
 func TestMomentBeforeAHistoryWithoutTheClusterHasExpired(t *testing.T) {
 	for hour, expected := range map[int]error{1: verdict.ErrExpired, 3: verdict.ErrNotFound} {
 		_, err := intervals.NewHolderSearch(api.HolderQuery{Cluster: "deleted", Time: getHour(hour)}, getHour(2)).GetList(nil)
