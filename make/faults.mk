@@ -13,9 +13,10 @@ test-faults-short:
 test-migration: .tools/plimsoll-0.1.0
 	go test -tags faults -count 1 -timeout 30m -parallel 2 -short -p 1 -run TestMigration ./test/faults ./test/cells -release-0.1.0 "$(CURDIR)/$<"
 
-# Upgrades real cells of release 0.2.0 under load, one node at a time. It needs the git history.
-test-upgrade: .tools/plimsoll-0.2.0
-	go test -tags faults -count 1 -timeout 30m -parallel 2 -short -p 1 -run TestUpgrade ./test/faults ./test/cells -release-0.2.0 "$(CURDIR)/$<"
+# Upgrades real cells of releases 0.2.0 and 0.3.0 under load, one node at a time. It needs the git history.
+test-upgrade: .tools/plimsoll-0.2.0 .tools/plimsoll-0.3.0
+	go test -tags faults -count 1 -timeout 30m -parallel 2 -short -p 1 -run TestUpgrade ./test/faults ./test/cells \
+		-release-0.2.0 "$(CURDIR)/.tools/plimsoll-0.2.0" -release-0.3.0 "$(CURDIR)/.tools/plimsoll-0.3.0"
 
 COMMIT_0.1.0 := ad1817f
 COMMIT_0.2.0 := 638c78a

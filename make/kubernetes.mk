@@ -34,7 +34,7 @@ $(NEWEST_API_SERVER):
 
 test-kubernetes: test-kubernetes-oldest test-kubernetes-newest
 
-test-kubernetes-oldest: kubernetes-tools .tools/plimsoll-0.2.0
+test-kubernetes-oldest: kubernetes-tools .tools/plimsoll-0.2.0 .tools/plimsoll-0.3.0
 	$(KUBERNETES_TEST) -timeout 45m -parallel $(KUBERNETES_PARALLELISM) $(TEST_FLAGS) ./test/kubernetes
 
 # The tests that need no other program than the API server.

@@ -14,22 +14,31 @@ import (
 	"github.com/to-harbor/plimsoll/test/harness"
 )
 
-var release020Flag = flag.String("release-0.2.0", "", "`path` of the binary of release 0.2.0")
+var (
+	release020Flag = flag.String("release-0.2.0", "", "`path` of the binary of release 0.2.0")
+	release030Flag = flag.String("release-0.3.0", "", "`path` of the binary of release 0.3.0")
+)
 
-// After each node, the half-upgraded fleet assigns a new cluster in each cell, and checks one that release 0.2.0 has moved.
+// After each node, the half-upgraded fleet assigns a new cluster in each cell, and checks one that the earlier release has moved.
 func TestUpgradeOfAFleetKeepsEveryOwner(t *testing.T) {
-	if *release020Flag == "" {
-		t.Skip("make test-upgrade sets -release-0.2.0")
+	if *release020Flag == "" || *release030Flag == "" {
+		t.Skip("make test-upgrade sets -release-0.2.0 and -release-0.3.0")
 	}
-	for name, cellOrder := range map[string][]int{"directory first": {0, 1}, "directory last": {1, 0}} {
+	for name, upgrade := range map[string]struct {
+		binary    string
+		cellOrder []int
+	}{
+		"0.2.0, directory first": {*release020Flag, []int{0, 1}}, "0.2.0, directory last": {*release020Flag, []int{1, 0}},
+		"0.3.0, directory first": {*release030Flag, []int{0, 1}}, "0.3.0, directory last": {*release030Flag, []int{1, 0}},
+	} {
 		t.Run(name, func(t *testing.T) {
 			noFaults := "PLIMSOLL_FAULT_FILE=" + harness.WriteFile(t, "faults.json", "{}")
-			fleet, operator := startFleet(t, regions[:2], localcell.Options{Binary: *release020Flag, Environment: []string{noFaults}})
+			fleet, operator := startFleet(t, regions[:2], localcell.Options{Binary: upgrade.binary, Environment: []string{noFaults}})
 			ids, owners, version := []string{"moved:1"}, map[string]string{"moved": "europe"}, 1
 			sendViolations(t, operator, ids...)
 			moveCluster(t, operator, "moved", "europe")
 			oldBackupPath := backUpCell(t, fleet.Cells[1])
-			for _, cellIndex := range cellOrder {
+			for _, cellIndex := range upgrade.cellOrder {
 				for _, node := range fleet.Cells[cellIndex].Nodes {
 					require.NoError(t, node.Stop(t.Context()))
 					node.Command = []string{harness.Binary}
@@ -65,7 +74,7 @@ func TestUpgradeOfAFleetKeepsEveryOwner(t *testing.T) {
 				require.ElementsMatch(c, ids, alertIDs)
 			})
 
-			// A backup of release 0.2.0 names its cell, and gets a later term from the fleet.
+			// A backup of the earlier release names its cell, and gets a later term from the fleet.
 			replaced := waitForGrant(t, fleet.Cells[1], 0)
 			restoreCell(t, fleet.Cells[1], oldBackupPath)
 			require.Equal(t, replaced.FleetID, waitForGrant(t, fleet.Cells[1], replaced.Term).FleetID)

@@ -18,22 +18,35 @@ import (
 	"github.com/to-harbor/plimsoll/test/harness"
 )
 
-var release020Flag = flag.String("release-0.2.0", "", "`path` of the binary of release 0.2.0, built with the tag faults")
+var (
+	release020Flag = flag.String("release-0.2.0", "", "`path` of the binary of release 0.2.0, built with the tag faults")
+	release030Flag = flag.String("release-0.3.0", "", "`path` of the binary of release 0.3.0, built with the tag faults")
+)
 
-// TestUpgrade replaces the nodes of a real, loaded cell of release 0.2.0 by this build, one at a time.
-func TestUpgrade(t *testing.T) {
-	if *release020Flag == "" {
-		t.Skip("make test-upgrade sets -release-0.2.0")
-	}
-	runScenarios(t,
-		scenario{name: "Reference", injectFaults: upgradeRelease020, configureRun: startRelease020(loseActions), onlyNodeCount: 3, shortNodeCount: 3},
-		scenario{name: "GPUCloud", injectFaults: upgradeRelease020, configureRun: startRelease020(), preset: simulator.PresetGPUCloud, onlyNodeCount: 3, shortNodeCount: 3},
-	)
+// release is an earlier one from which a cell is upgraded.
+type release struct {
+	name, binary   string
+	featureVersion feature.Version
 }
 
-func startRelease020(further ...func(*setup)) func(*setup) {
+// TestUpgrade replaces the nodes of a real, loaded cell of an earlier release by this build, one at a time.
+func TestUpgrade(t *testing.T) {
+	if *release020Flag == "" || *release030Flag == "" {
+		t.Skip("make test-upgrade sets -release-0.2.0 and -release-0.3.0")
+	}
+	var scenarios []scenario
+	for _, former := range []release{{"0.2.0", *release020Flag, feature.Release020}, {"0.3.0", *release030Flag, feature.Release030}} {
+		scenarios = append(scenarios,
+			scenario{name: "Reference-" + former.name, injectFaults: former.upgradeCell, configureRun: former.startCell(loseActions), onlyNodeCount: 3, shortNodeCount: 3},
+			scenario{name: "GPUCloud-" + former.name, injectFaults: former.upgradeCell, configureRun: former.startCell(), preset: simulator.PresetGPUCloud, onlyNodeCount: 3, shortNodeCount: 3},
+		)
+	}
+	runScenarios(t, scenarios...)
+}
+
+func (former release) startCell(further ...func(*setup)) func(*setup) {
 	return func(s *setup) {
-		s.nextBinary, s.cellOptions.Binary = s.cellOptions.Binary, *release020Flag
+		s.nextBinary, s.cellOptions.Binary = s.cellOptions.Binary, former.binary
 		s.hasWebhook = true
 		checkpointOften(s)
 		for _, configure := range further {
@@ -42,8 +55,8 @@ func startRelease020(further ...func(*setup)) func(*setup) {
 	}
 }
 
-// upgradeRelease020 lets each release lead the other, and copy the other's state, before the last node is upgraded.
-func upgradeRelease020(r *run) {
+// upgradeCell lets each release lead the other, and copy the other's state, before the last node is upgraded.
+func (former release) upgradeCell(r *run) {
 	replaceBinary := func(node *localcell.Node, binary string) {
 		node.Command = []string{binary}
 		r.injectFault(restartFault, "replaced binary of", node)
@@ -52,13 +65,13 @@ func upgradeRelease020(r *run) {
 	replaceBinary(first, r.nextBinary)
 	r.injectFault(emptyDiskFault, "upgraded node", first)
 	// Until the activation, a node can go back with the data that this build has written.
-	replaceBinary(first, *release020Flag)
+	replaceBinary(first, former.binary)
 	replaceBinary(first, r.nextBinary)
 	replaceBinary(second, r.nextBinary)
-	r.injectFault(emptyDiskFault, "node of release 0.2.0", last)
-	r.injectFault(killFault, "node of release 0.2.0", last)
+	r.injectFault(emptyDiskFault, "node of release "+former.name, last)
+	r.injectFault(killFault, "node of release "+former.name, last)
 	for _, node := range r.members {
-		require.EqualValues(r, feature.Release020, r.getStatus(node).FeatureVersion, node.Name)
+		require.EqualValues(r, former.featureVersion, r.getStatus(node).FeatureVersion, node.Name)
 	}
 
 	replaceBinary(last, r.nextBinary)
@@ -69,12 +82,12 @@ func upgradeRelease020(r *run) {
 	r.restartCellAfterPowerCut()
 	time.Sleep(faultDuration)
 	r.injectFault(emptyDiskFault, "upgraded node", first)
-	r.requireCommandsOfRelease020()
+	former.requireCommands(r)
 }
 
-func (r *run) requireCommandsOfRelease020() {
+func (former release) requireCommands(r *run) {
 	runCommand := func(arguments ...string) string {
-		command := exec.CommandContext(r.newContext(progressTimeout), *release020Flag, slices.Concat(arguments, r.cell.ClientArguments())...)
+		command := exec.CommandContext(r.newContext(progressTimeout), former.binary, slices.Concat(arguments, r.cell.ClientArguments())...)
 		output, err := command.Output()
 		require.NoError(r, err, "%v", arguments)
 		return string(output)

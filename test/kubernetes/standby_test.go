@@ -21,12 +21,16 @@ import (
 
 	"github.com/to-harbor/plimsoll/api"
 	"github.com/to-harbor/plimsoll/internal/cell/localcell"
+	"github.com/to-harbor/plimsoll/internal/engine/cluster"
 	"github.com/to-harbor/plimsoll/internal/source/kube/kubetest"
 	"github.com/to-harbor/plimsoll/test/harness"
 	"github.com/to-harbor/plimsoll/test/kubernetes/controlplane"
 )
 
-var release020Flag = flag.String("release-0.2.0", "../../.tools/plimsoll-0.2.0", "`file` of the binary of release 0.2.0")
+var (
+	release020Flag = flag.String("release-0.2.0", "../../.tools/plimsoll-0.2.0", "`file` of the binary of release 0.2.0")
+	release030Flag = flag.String("release-0.3.0", "../../.tools/plimsoll-0.3.0", "`file` of the binary of release 0.3.0")
+)
 
 // overcommitPause separates the violations of an overcommitRun.
 const overcommitPause = 100 * time.Millisecond
@@ -254,22 +258,29 @@ func checkMinimum(value, minValue int64) error {
 	return nil
 }
 
-// The cell is upgraded under an agent of release 0.2.0, which is then killed. Its successor reproduces the mapping of that
-// release, and restates it for the new feature version.
 func TestAgentOfRelease020IsReplacedWithoutLoss(t *testing.T) {
+	replaceReleasedAgent(t, *release020Flag)
+}
+func TestAgentOfRelease030IsReplacedWithoutLoss(t *testing.T) {
+	replaceReleasedAgent(t, *release030Flag)
+}
+
+// The cell is upgraded under an agent of an earlier release, which is then killed. Its successor reproduces the mapping of that
+// release, and restates it for the new feature version.
+func replaceReleasedAgent(t *testing.T, binary string) {
 	t.Parallel()
 	e := startControlPlane(t, controlplane.Options{})
 	var err error
 	// That binary is built for fault injection, and this file injects nothing.
 	faultSetting := "PLIMSOLL_FAULT_FILE=" + harness.WriteFile(t, "faults.json", "{}")
-	e.cell, err = localcell.Start(t.Context(), localcell.Options{Binary: *release020Flag, Environment: []string{faultSetting}})
-	require.NoError(t, err, "`make test-kubernetes` builds release 0.2.0")
+	e.cell, err = localcell.Start(t.Context(), localcell.Options{Binary: binary, Environment: []string{faultSetting}})
+	require.NoError(t, err, "`make test-kubernetes` builds the earlier releases")
 	t.Cleanup(func() { require.NoError(t, e.cell.Close()) })
 	e.connectToCell(e.cell.ClientOptions())
-	released := e.startReadyAgent(*release020Flag, apiServerCluster)
+	released := e.startReadyAgent(binary, apiServerCluster)
 	r := e.startOvercommits(apiServerCluster)
 
-	// In a cell of release 0.2.0, an agent of either release continues the chain of the other.
+	// In a cell of that release, an agent of either release continues the chain of the other.
 	current := e.startReadyAgent(harness.Binary, apiServerCluster)
 	released.Kill()
 	e.waitUntilCurrent(apiServerCluster)
@@ -286,7 +297,7 @@ func TestAgentOfRelease020IsReplacedWithoutLoss(t *testing.T) {
 		require.NoError(t, e.cell.WaitUntilReady(t.Context()))
 	}
 	controlplane.WaitForSuccess(t, func() error {
-		if status, err := e.cellClient.Status(t.Context()); err != nil || status.FeatureVersion < 3 {
+		if status, err := e.cellClient.Status(t.Context()); err != nil || status.FeatureVersion < cluster.MaxFeatureVersion {
 			return fmt.Errorf("feature version %d is active: %w", status.FeatureVersion, err)
 		}
 		return nil
