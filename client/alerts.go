@@ -53,7 +53,11 @@ func (c *Client) FollowAlertsAndPositions(
 	// remaining is the query that resumes at the last match.
 	lastSeq, remaining := query.After, query
 	remaining.Newest = 0
-	err := followFeed(ctx, c, "/v1/alerts", encodeAlertQuery(query), query.Limit,
+	source := &feedSource{client: c}
+	if !query.AllowAnyOwner {
+		source.cluster = query.Cluster
+	}
+	err := followFeed(ctx, source, "/v1/alerts", encodeAlertQuery(query), query.Limit,
 		func(line feedLine, parameters url.Values) (bool, error) {
 			if max(line.Seq, line.PassedSeq) <= lastSeq {
 				return false, nil

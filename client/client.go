@@ -84,6 +84,7 @@ type Client struct {
 	grants             grantTracker
 	retention          retention
 	fleetCopy          fleetCopy
+	feedCells          feedCells
 
 	mutex sync.Mutex
 	// cellPools holds the nodes of each cell in routes.

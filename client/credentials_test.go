@@ -61,3 +61,14 @@ func TestNewConnectionTrustsTheCurrentAuthorities(t *testing.T) {
 	authorities.Store(replacement)
 	require.NoError(t, c.Send(t.Context(), newActions("eu-1", 1)))
 }
+
+func TestTokenIsRefusedOnlyByMostNodes(t *testing.T) {
+	nodes := []*fakeNode{startFakeNode(t).setHandler(refuseWithCode(http.StatusUnauthorized)), startFakeNode(t), startFakeNode(t)}
+	c := newTestClient(t, Options{}, nodes...)
+	for range nodes {
+		require.NoError(t, c.Send(t.Context(), newActions("eu-1", 1)))
+	}
+	nodes[1].setHandler(refuseWithCode(http.StatusUnauthorized))
+	nodes[2].setHandler(refuseWithCode(http.StatusServiceUnavailable))
+	require.Equal(t, http.StatusUnauthorized, GetStatusCode(c.Send(t.Context(), newActions("eu-1", 1))))
+}

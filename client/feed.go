@@ -27,10 +27,14 @@ var errLimitReached = errors.New("alert limit is reached")
 // are handled. handle stores the position to resume from in parameters, and reports whether the line is an alert.
 // follow is followOneNode or followTwoNodes. A line for which isHandled is true is not decoded.
 func followFeed[T any](
-	ctx context.Context, c *Client, path string, parameters url.Values, limit int,
+	ctx context.Context, source *feedSource, path string, parameters url.Values, limit int,
 	handle func(line T, parameters url.Values) (bool, error), isHandled func(line []byte) bool,
-	follow func(ctx context.Context, c *Client, buildRequest func() *request, deliver func(feedChunk) error) error,
+	follow func(ctx context.Context, source *feedSource, buildRequest func() *request, deliver func(feedChunk) error) error,
 ) (err error) {
+	c := source.client
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	go source.watchCellMap(ctx)
 	deliver := func(line T) error {
 		isAlert, err := handle(line, parameters)
 		if err == nil && isAlert {
@@ -77,7 +81,7 @@ func followFeed[T any](
 	parameters.Set("follow", "true")
 	parameters.Set("keepalive", (c.options.FeedTimeout / 3).String())
 	for err == nil {
-		err = follow(ctx, c, func() *request { return newAlertQuery(path, parameters) }, deliverChunk)
+		err = follow(ctx, source, func() *request { return newAlertQuery(path, parameters) }, deliverChunk)
 	}
 	if errors.Is(err, errLimitReached) {
 		return nil
@@ -114,33 +118,33 @@ func readChunk(reader *bufio.Reader, lines *bytes.Buffer) error {
 
 // openFeed returns the first feed that sends a byte. A node without contact to the control leader sends no keep-alive,
 // so a healthy node wins.
-func (c *Client) openFeed(ctx context.Context, r *request) (*replyBody, error) {
-	r.timeout, r.hedgeDelay, r.retry = feedConnectTimeout+c.options.FeedTimeout, c.options.FeedTimeout/6, true
+func (s *feedSource) openFeed(ctx context.Context, r *request) (*replyBody, error) {
+	r.timeout, r.hedgeDelay, r.retry = feedConnectTimeout+s.client.options.FeedTimeout, s.client.options.FeedTimeout/6, true
 	r.header.Set(api.HeaderFeedPositions, "true")
 	r.accept = func(body *bufio.Reader) error {
 		_, err := body.Peek(1)
 		return err
 	}
-	return c.homePool.execute(ctx, r)
+	return s.execute(ctx, r)
 }
 
 // followOneNode returns nil when its feed breaks or is silent for FeedTimeout.
-func followOneNode(ctx context.Context, c *Client, buildRequest func() *request, deliver func(feedChunk) error) error {
-	body, err := c.openFeed(ctx, buildRequest())
+func followOneNode(ctx context.Context, source *feedSource, buildRequest func() *request, deliver func(feedChunk) error) error {
+	body, err := source.openFeed(ctx, buildRequest())
 	if err != nil {
 		return err
 	}
-	return readFeed(ctx, c, body, deliver)
+	return readFeed(ctx, source.client, body, deliver)
 }
 
 // followTwoNodes is followOneNode, but also reads the same feed from a second node, so that a failure delays no line.
 // deliver gets most lines twice, and each feed in order. It replaces a feed that breaks while the other goes on, and
 // returns nil once both have broken.
-func followTwoNodes(ctx context.Context, c *Client, buildRequest func() *request, deliver func(feedChunk) error) error {
-	if len(c.homePool.nodes) == 1 {
-		return followOneNode(ctx, c, buildRequest, deliver)
+func followTwoNodes(ctx context.Context, source *feedSource, buildRequest func() *request, deliver func(feedChunk) error) error {
+	if len(source.getPool().nodes) == 1 {
+		return followOneNode(ctx, source, buildRequest, deliver)
 	}
-	first, err := c.openFeed(ctx, buildRequest())
+	first, err := source.openFeed(ctx, buildRequest())
 	if err != nil {
 		return err
 	}
@@ -153,7 +157,7 @@ func followTwoNodes(ctx context.Context, c *Client, buildRequest func() *request
 		openNodes = append(openNodes, body.node)
 		go func() {
 			defer context.AfterFunc(ctx, body.cancel)()
-			ended <- endedFeed{body.node, readFeed(ctx, c, body, func(chunk feedChunk) error { return sendValue(ctx, chunks, chunk) })}
+			ended <- endedFeed{body.node, readFeed(ctx, source.client, body, func(chunk feedChunk) error { return sendValue(ctx, chunks, chunk) })}
 		}()
 	}
 	startOpening := func() {
@@ -161,7 +165,7 @@ func followTwoNodes(ctx context.Context, c *Client, buildRequest func() *request
 		r.excludedNode = openNodes[0]
 		go func() {
 			// Only the first feed decides that the query has failed.
-			if body, err := c.openFeed(ctx, r); err == nil && sendValue(ctx, opened, body) != nil {
+			if body, err := source.openFeed(ctx, r); err == nil && sendValue(ctx, opened, body) != nil {
 				body.Close()
 			}
 		}()

@@ -41,7 +41,7 @@ func (c *Client) ScanFleetAlerts(ctx context.Context, cursor string, query api.A
 
 // FollowFleetAlerts is to ScanFleetAlerts what FollowAlerts is to ScanAlerts. A notice can repeat.
 func (c *Client) FollowFleetAlerts(ctx context.Context, cursor string, query api.AlertQuery, visit func(api.FleetAlert) error) error {
-	return followFeed(ctx, c, "/v1/fleet/alerts", encodeFleetQuery(cursor, query), query.Limit,
+	return followFeed(ctx, &feedSource{client: c, isFleet: true}, "/v1/fleet/alerts", encodeFleetQuery(cursor, query), query.Limit,
 		func(line api.FleetAlert, parameters url.Values) (bool, error) {
 			parameters.Set("cursor", line.Cursor)
 			if line.Cell == "" {
@@ -191,6 +191,11 @@ func (c *Client) checkRoute(cluster string, pool *nodePool) error {
 		go c.refreshRoutes(context.Background(), cluster, pool)
 		return nil
 	}
-	reply := api.Error{Message: "cluster " + cluster + " is in another cell", CellMap: c.routes.Load().CellMap()}
+	return newRedirect(pool, cluster, c.routes.Load().CellMap())
+}
+
+// newRedirect returns the reply that the nodes of pool would give for cluster if they knew cellMap.
+func newRedirect(pool *nodePool, cluster string, cellMap *api.CellMap) error {
+	reply := api.Error{Message: "cluster " + cluster + " is in another cell", CellMap: cellMap}
 	return &StatusError{Server: pool.nodes[0].url, StatusCode: http.StatusTemporaryRedirect, Reply: reply}
 }

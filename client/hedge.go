@@ -52,6 +52,8 @@ type hedgedCall struct {
 	recentErrors []error
 	// certificateErrors has a key for each node that has failed. The value is nil unless its certificate was the cause.
 	certificateErrors map[*node]error
+	// refusingNodes has each node that has refused the token.
+	refusingNodes []*node
 }
 
 type attempt struct {
@@ -283,7 +285,7 @@ func (h *hedgedCall) acceptReply(result attemptResult) *replyBody {
 func (h *hedgedCall) handleFailure(result attemptResult) error {
 	h.inFlight[result.node].cancel()
 	delete(h.inFlight, result.node)
-	if !IsRetryable(result.err) {
+	if !IsRetryable(result.err) && !h.isMinorityRefusal(result) {
 		return result.err
 	}
 	if err := h.checkCertificates(result); err != nil {
@@ -320,6 +322,17 @@ func (h *hedgedCall) handleFailure(result attemptResult) error {
 	}
 	h.timer.Reset(computeRetryDelay(elapsed))
 	return nil
+}
+
+// isMinorityRefusal reports whether result refuses the token, and most nodes have not. Each node has its own token file and clock.
+func (h *hedgedCall) isMinorityRefusal(result attemptResult) bool {
+	if code := GetStatusCode(result.err); code != http.StatusUnauthorized && code != http.StatusForbidden {
+		return false
+	}
+	if !slices.Contains(h.refusingNodes, result.node) {
+		h.refusingNodes = append(h.refusingNodes, result.node)
+	}
+	return len(h.refusingNodes) <= len(h.pool.nodes)/2
 }
 
 // checkCertificates returns errUntrustedCell once every node has failed, most of them because of their certificates.

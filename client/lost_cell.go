@@ -63,11 +63,7 @@ func (c *Client) refreshCellMap(cluster, cell string, pool *nodePool) {
 // findReplacedHome starts to route by the cell map if another cell says that cluster has left the servers of the failed home cell.
 func (c *Client) findReplacedHome(ctx context.Context, cluster string, copied *copiedCellMap) {
 	home, _ := cellmap.NewIndex(api.CellMap{Cells: copied.cells}).FindCell(copied.homeCell)
-	for _, cell := range copied.cells {
-		pool, err := c.newNodePool(cell.Servers)
-		if err != nil || cell.Name == home.Name || cell.State == api.CellRemoved || c.homePool.isEncrypted() && !pool.isEncrypted() {
-			continue
-		}
+	for _, pool := range c.listUsablePools(slices.DeleteFunc(slices.Clone(copied.cells), func(cell api.Cell) bool { return cell.Name == home.Name })) {
 		cellMap, err := fetchCellMap(ctx, cluster, pool)
 		index := cellmap.NewIndex(cellMap)
 		if listed, isListed := index.FindCell(home.Name); err != nil || !isListed {

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"net/http"
 	"strconv"
+	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/common/model"
@@ -22,6 +23,9 @@ import (
 func init() { rootCommand.AddCommand(newAlertsCommand()) }
 
 type alertsFlags struct {
+	// cellName is that of the cell at --server, once it has answered. A follower needs it after that cell is lost.
+	cellName atomic.Pointer[string]
+
 	client clientFlags
 	output outputFlag
 	query  api.AlertQuery
@@ -92,7 +96,7 @@ func (f *alertsFlags) printAlerts(command *cobra.Command, cell *client.Client, _
 	if f.follow {
 		ctx, stop := context.WithCancel(command.Context())
 		defer stop()
-		go reportOutages(ctx, command, cell)
+		go f.reportOutages(ctx, command, cell)
 	}
 	lineCount, isIncomplete, isFleetQuery := 0, false, f.fleet || f.cursor != ""
 	var lastRaisedAt time.Time
@@ -144,11 +148,14 @@ func (f *alertsFlags) canContinueInFleet(position api.AlertQuery) bool {
 func (f *alertsFlags) continueInFleet(ctx context.Context, cell *client.Client, position api.AlertQuery, printedCount int, lastRaisedAt time.Time) error {
 	// maxClockOffset is more than the clocks of two cells differ.
 	const maxClockOffset = time.Minute
-	status, err := cell.Status(ctx)
-	if err != nil {
-		return err
+	if f.cellName.Load() == nil {
+		status, err := cell.Status(ctx)
+		if err != nil {
+			return err
+		}
+		f.cellName.Store(&status.Cell)
 	}
-	f.cursor = fmt.Sprint(status.Cell, ":", position.After)
+	f.cursor = fmt.Sprint(*f.cellName.Load(), ":", position.After)
 	if position.Generation != nil {
 		f.cursor += fmt.Sprint(".", *position.Generation)
 	}
@@ -175,11 +182,14 @@ func (f *alertsFlags) reportUncheckedClusters(command *cobra.Command, cell *clie
 }
 
 // reportOutages keeps the silence of a followed feed from reading as all-clear, until ctx ends.
-func reportOutages(ctx context.Context, command *cobra.Command, cell *client.Client) {
+func (f *alertsFlags) reportOutages(ctx context.Context, command *cobra.Command, cell *client.Client) {
 	const outageCheckInterval = 3 * time.Second
 	wasReady := true
-	_ = wait.PollUntilContextCancel(ctx, outageCheckInterval, false, func(ctx context.Context) (bool, error) {
+	_ = wait.PollUntilContextCancel(ctx, outageCheckInterval, true, func(ctx context.Context) (bool, error) {
 		status, err := cell.Status(ctx)
+		if err == nil {
+			f.cellName.Store(&status.Cell)
+		}
 		isReady := err == nil && status.Ready
 		switch {
 		case ctx.Err() != nil || isReady == wasReady:
