@@ -125,7 +125,7 @@ These are reviews and measurements. The patches beside them hold designs that we
 
 ## Bugs
 
-Each note says how a bug was found, what caused it and what was changed.
+Each file in [bugs](bugs) says how one bug was found, what caused it and what was changed. These have the notes up to release 0.3.0, by area:
 
 - [Bugs of several cells](bugs/fleet.md)
 - [Bugs of ingest and clients](bugs/ingest.md)

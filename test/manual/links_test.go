@@ -84,7 +84,8 @@ func TestIndexesListEveryPage(t *testing.T) {
 		index := path.Join(directory, "README.md")
 		links := listLinks(t, index)
 		for _, page := range listPages(t, directory) {
-			assert.True(t, page == index || slices.Contains(links, link{target: page}), "%s does not list %s", index, page)
+			isBugNote := path.Dir(page) == "journal/bugs" // The index links to that directory.
+			assert.True(t, page == index || isBugNote || slices.Contains(links, link{target: page}), "%s does not list %s", index, page)
 		}
 	}
 }
