@@ -10,6 +10,7 @@ Each top-level file records one design decision: the problem, every attempt with
 - [Kubernetes agent: memory](agent-memory.md)
 - [Alert storms](alert-storms.md)
 - [The archive](archive.md)
+- [Time in the archive](archive-time.md)
 - [Failing over a lost cell](failover.md)
 - [The writer's identity](audit-stream.md)
 - [Authority as a grant with a term](authority.md)
