@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"net/http"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/to-harbor/plimsoll/api"
@@ -115,12 +116,16 @@ func DrainCell(ctx context.Context, operator *client.Client, cell string, report
 		return err
 	}
 	// The cell can have kept a new cluster until it was closed.
-	for deadline := time.Now().Add(removalTimeout); ; {
+	for startTime := time.Now(); ; {
 		err := emptyCell(ctx, operator, cell, report)
 		if err == nil {
 			err = operator.ChangeCell(ctx, cell, api.CellChange{State: api.CellRemoved})
 		}
-		if err == nil || time.Now().After(deadline) || !client.IsRetryable(err) && client.GetStatusCode(err) != http.StatusConflict {
+		timeout := removalTimeout
+		if err != nil && strings.Contains(err.Error(), ErrUploadPending.Error()) {
+			timeout = slowArchiveTimeout
+		}
+		if err == nil || time.Since(startTime) > timeout || !client.IsRetryable(err) && client.GetStatusCode(err) != http.StatusConflict {
 			return err
 		}
 		select {

@@ -196,6 +196,8 @@ func (m *Mover) archiveCell(ctx context.Context, cell string) error {
 	case load.OpenIncidentID != "":
 		return fmt.Errorf("%w: cell %s has the open incident %s, which no other cell can resolve; wait for its resolution or run "+
 			"'plimsoll incidents close' at that cell, and repeat the drain", ErrConflict, cell, load.OpenIncidentID)
+	case load.ArchiveLag != "":
+		return fmt.Errorf("%w: cell %s has yet to archive its last actions: %s", ErrUnavailable, cell, load.ArchiveLag)
 	case load.HasUndelivered:
 		return fmt.Errorf("%w: cell %s has notifications that a receiver has yet to accept", ErrUnavailable, cell)
 	}
@@ -213,7 +215,7 @@ func (m *Mover) SetPin(ctx context.Context, pin api.Pin, expectedRevision uint64
 	if !m.isDirectory() {
 		return m.syncAfter(ctx, m.cells.SetPin(ctx, m.getDirectory(), pin, expectedRevision))
 	}
-	return m.editLayout(ctx, expectedRevision, func(layout *api.CellMap) error {
+	err := m.editLayout(ctx, expectedRevision, func(layout *api.CellMap) error {
 		if pin.Cell == "" {
 			delete(layout.Pins, pin.Pattern)
 			return nil
@@ -221,6 +223,11 @@ func (m *Mover) SetPin(ctx context.Context, pin api.Pin, expectedRevision uint64
 		layout.Pins[pin.Pattern] = pin.Cell
 		return m.checkTarget(pin.Cell)
 	})
+	if err == nil {
+		// A cell that lacks the pin would refuse a cluster that only the pin admits, or take the pin for a change during a move.
+		m.cells.RequestSync(ctx, slices.Sorted(maps.Keys(m.getState().Instances)))
+	}
+	return err
 }
 
 // syncAfter lets this cell's next answer show a change that the directory has committed. That change stands either way.

@@ -24,6 +24,7 @@ import (
 // Node is the part of *node.Node that a Mover uses.
 type Node interface {
 	Status() api.Status
+	GetClusterStatus(name string) api.Status
 	GetHealth() *api.Health
 	GetCellID() uint64
 	GetCellTime() time.Time
@@ -43,6 +44,7 @@ type Node interface {
 	Verdicts() (*verdict.Store, error)
 	CheckHistory() error
 	FindMissingSecret() string
+	GetMaxClusters() int
 	GetFeatureVersion() feature.Version
 	FindFleetConfigVersion(settings *config.Config) feature.Version
 }
@@ -73,7 +75,8 @@ type Mover struct {
 	isRecovered      map[string]bool
 	recoveryInstance recoveredInstance
 	// stateCopyCount is the number of running calls of copyState.
-	stateCopyCount atomic.Int32
+	stateCopyCount    atomic.Int32
+	lastClosureUpload atomic.Pointer[closureUpload]
 	// hasCheckedArchive is set once CheckArchive has succeeded, and hasReachedDirectory once SyncDirectory has merged a report.
 	hasCheckedArchive, hasReachedDirectory atomic.Bool
 }
@@ -176,6 +179,9 @@ func (m *Mover) MoveCluster(ctx context.Context, request api.MoveRequest, expect
 			return move, err
 		}
 		if err := m.sendHistory(ctx, name, move); err != nil {
+			return move, err
+		}
+		if err := m.checkPinUnchanged(ctx, request, index.FindPin(name)); err != nil {
 			return move, err
 		}
 	}

@@ -35,6 +35,8 @@ type Load struct {
 	HasUndelivered bool `json:"has_undelivered,omitempty"`
 	// LastAlertSeq is the end of the feed of a closed cell, even if that alert has expired.
 	LastAlertSeq uint64 `json:"last_alert_seq,omitempty"`
+	// ArchiveLag says why the archive of a closed cell without clusters lacks its last actions.
+	ArchiveLag string `json:"archive_lag,omitempty"`
 	// ExpectedClusters lists the clusters without an owner that the cell expects, or for which it still has an open incident.
 	ExpectedClusters []string `json:"expected_clusters,omitempty"`
 	// OpenIncidentID identifies an open incident without a cluster that a receiver of a closed cell gets.
@@ -58,7 +60,7 @@ func (m *Mover) GetLoad(ctx context.Context) (Load, error) {
 	load := Load{IsClosed: s.isClosed(m.ownership.cell), UsesFleetConfig: m.usesFleetConfig(), Load: placement.Load{
 		LedgerBytes: map[string]int64{}, InboundBytes: map[string]int64{}, InputRates: map[string]int64{},
 		LimitBytes: status.Memory.LimitBytes, CoreCount: m.options.CoreCount, MissingSecret: m.node.FindMissingSecret(),
-		FeatureVersion: m.node.GetFeatureVersion(),
+		FeatureVersion: m.node.GetFeatureVersion(), MaxEpochCount: m.node.GetMaxClusters(), EarlierEpochCounts: countEarlierEpochs(status.Clusters),
 	}}
 	load.IsRestoring = s.Confirmation.MayLackAlerts
 	measurePressure(&status, &load.Load)
@@ -104,7 +106,25 @@ func (m *Mover) GetLoad(ctx context.Context) (Load, error) {
 			load.InboundBytes[name] = local[name].LedgerBytes
 		}
 	}
+	if load.IsClosed && len(load.LedgerBytes) == 0 {
+		if err := m.archiveClosure(ctx, s.Revision); err != nil {
+			load.ArchiveLag = err.Error()
+		}
+	}
 	return load, nil
+}
+
+// countEarlierEpochs returns placement.Load.EarlierEpochCounts.
+func countEarlierEpochs(epochs []api.ClusterStatus) map[string]int {
+	counts, isSeen := map[string]int{}, map[string]bool{}
+	for index := range epochs {
+		name, _ := action.SplitEpoch(epochs[index].Cluster)
+		if isSeen[name] {
+			counts[name]++
+		}
+		isSeen[name] = true
+	}
+	return counts
 }
 
 func (m *Mover) listExpectedClusters(s *snapshot) []string {
@@ -132,6 +152,7 @@ func (m *Mover) checkEligibility(ctx context.Context, name, target string) error
 	}
 	cell, _ := m.ownership.Index().FindCell(target)
 	cluster := placement.Cluster{Name: name, LedgerBytes: local[name].LedgerBytes, FeatureVersion: m.node.GetFeatureVersion(), ConfigDigest: m.getRequiredConfigDigest()}
+	cluster.EarlierEpochCount = countEarlierEpochs(m.node.GetClusterStatus(name).Clusters)[name]
 	if err := placement.CheckEligibility(cluster, cell, load.Load); err != nil {
 		return fmt.Errorf("%w: %w", ErrConflict, err)
 	}
@@ -183,7 +204,13 @@ func (m *Mover) AssignClusters(ctx context.Context, clusters []string) error {
 		return fmt.Errorf("%w: the request has %d new clusters and the fleet has %d; the limits are %d and %d",
 			ErrInvalid, len(unassigned), len(s.Moves), maxBatchMoves, maxRecordCount)
 	}
-	assignments, err := m.selectOwners(ctx, s.index, slices.Sorted(maps.Keys(unassigned)))
+	// The directory may have a pin that this copy lacks. Without a key, the assignment does not need the directory.
+	if s.Authority.Key != "" && !m.isDirectory() {
+		if err := m.SyncDirectory(ctx); err != nil {
+			return m.newAssignmentError(slices.Min(slices.Collect(maps.Keys(unassigned))), err)
+		}
+	}
+	assignments, err := m.selectOwners(ctx, m.ownership.Index(), slices.Sorted(maps.Keys(unassigned)))
 	if err != nil {
 		return err
 	}

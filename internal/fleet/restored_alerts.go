@@ -11,7 +11,9 @@ import (
 
 	"github.com/to-harbor/plimsoll/api"
 	"github.com/to-harbor/plimsoll/client"
+	"github.com/to-harbor/plimsoll/internal/alerting/incident"
 	"github.com/to-harbor/plimsoll/internal/alerting/verdict"
+	"github.com/to-harbor/plimsoll/internal/base/feature"
 )
 
 // A restore rolls back one cell's feed, but not the verdicts or alerts that moves have left in other cells. So the cell
@@ -49,7 +51,20 @@ func (m *Mover) RecoverAlerts(ctx context.Context) error {
 	if err := errors.Join(slices.Collect(maps.Values(failures))...); err != nil {
 		return err
 	}
+	if err := m.announceRecoveredAlerts(ctx); err != nil {
+		return err
+	}
 	return m.proposeCommand(ctx, command{RecoveredInstance: own})
+}
+
+// announceRecoveredAlerts makes them due at the webhooks. The cell may raise no further alert, as in a failover.
+func (m *Mover) announceRecoveredAlerts(ctx context.Context) error {
+	store, err := m.node.Verdicts()
+	if err != nil || !m.node.GetFeatureVersion().Has(feature.RecoveredAlertDelivery) {
+		return err
+	}
+	lastSeq, _ := store.WatchAlerts()
+	return incident.ProposeRecoveredAlerts(ctx, m.node, lastSeq)
 }
 
 func (m *Mover) recoverClusterAlerts(ctx context.Context, name, owner string) error {

@@ -30,6 +30,17 @@ func (m *Mover) sendHistory(ctx context.Context, name string, move api.Move) err
 	}
 }
 
+// checkPinUnchanged fails if the cluster of request has been pinned to another cell than its target since it had the pin expected.
+func (m *Mover) checkPinUnchanged(ctx context.Context, request api.MoveRequest, expected string) error {
+	if err := m.SyncDirectory(ctx); err != nil {
+		return err
+	}
+	if pinned := m.ownership.Index().FindPin(request.Cluster); pinned != expected && pinned != "" && pinned != request.To {
+		return fmt.Errorf("%w: cluster %s has been pinned to cell %s during its move to cell %s", ErrConflict, request.Cluster, pinned, request.To)
+	}
+	return nil
+}
+
 func (m *Mover) runSourceSteps(ctx context.Context, name string, move api.Move) error {
 	move = markPending(move)
 	decided := markDone(move)

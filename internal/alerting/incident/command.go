@@ -34,10 +34,11 @@ type command struct {
 	Archive   *archiveReport   `json:"archive,omitempty"`
 	Limits    *LimitUpdate     `json:"limits,omitempty"`
 
-	Reachability  *ReachabilityUpdate `json:"reachability,omitempty"`
-	Lost          map[string]uint64   `json:"lost,omitempty"`
-	IsReplacement bool                `json:"is_replacement,omitempty"`
-	Assignment    *AssignmentReport   `json:"assignment,omitempty"`
+	Reachability      *ReachabilityUpdate `json:"reachability,omitempty"`
+	Lost              map[string]uint64   `json:"lost,omitempty"`
+	IsReplacement     bool                `json:"is_replacement,omitempty"`
+	Assignment        *AssignmentReport   `json:"assignment,omitempty"`
+	RecoveredAlertSeq uint64              `json:"recovered_alert_seq,omitempty"`
 	// LostAttachments accompanies Lost.
 	LostAttachments map[string]Attachment `json:"lost_attachments,omitempty"`
 }
@@ -87,6 +88,8 @@ func (t *Tracker) ApplyCommand(payload []byte, at time.Time) (err error) {
 			err = s.applyReachabilityUpdate(committed.Reachability)
 		case committed.Archive != nil:
 			s.applyArchiveReport(committed.Archive)
+		case committed.RecoveredAlertSeq > 0:
+			s.LastAlertSeq = max(s.LastAlertSeq, committed.RecoveredAlertSeq)
 		case committed.IsReplacement:
 			s.applyReplacement()
 		case committed.Lost != nil:

@@ -11,3 +11,7 @@ const ReplacedAlertCopies Gate = Release031
 // ArrivedRuleHistory starts the history of disabled rules for a cluster that arrives from a cell without DisabledRuleHistory. An
 // earlier release would compute another result for its Unfence.
 const ArrivedRuleHistory Gate = Release031
+
+// RecoveredAlertDelivery sends the alerts that a restored cell has recovered to its webhooks at once. An earlier release would
+// ignore the command, and then refuse the progress of that delivery.
+const RecoveredAlertDelivery Gate = Release031

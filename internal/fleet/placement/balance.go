@@ -50,7 +50,7 @@ type Balancer struct {
 
 type cellUsage struct {
 	api.Cell
-	// reported has the cell's own copy of LedgerBytes, which follows the decisions of the balancer.
+	// reported has the cell's own copies of LedgerBytes and EarlierEpochCounts, which follow the decisions of the balancer.
 	reported        Load
 	clusters        map[string]resources
 	total, capacity resources
@@ -83,7 +83,8 @@ func NewBalancer(index *cellmap.Index, loads map[string]Load, hasSharedConfig bo
 		cell, _ := index.FindCell(cellName)
 		capacity := resources{float64(load.LimitBytes), float64(load.CoreCount) * inputRatePerCore}
 		usage := &cellUsage{Cell: cell, reported: load, clusters: map[string]resources{}, capacity: capacity}
-		usage.reported.LedgerBytes = map[string]int64{}
+		usage.reported.LedgerBytes, usage.reported.EarlierEpochCounts = map[string]int64{}, map[string]int{}
+		maps.Copy(usage.reported.EarlierEpochCounts, load.EarlierEpochCounts)
 		for name, ledgerBytes := range load.LedgerBytes {
 			usage.addCluster(name, ledgerBytes, b.estimateUsage(load, name))
 		}
@@ -108,7 +109,13 @@ func (u *cellUsage) addCluster(name string, ledgerBytes int64, cluster resources
 	u.total = u.total.add(cluster, 1)
 }
 
-func (u *cellUsage) removeCluster(name string) {
+// moveCluster hands the cluster name to the cell to.
+func (u *cellUsage) moveCluster(name string, to *cellUsage) {
+	to.addCluster(name, u.reported.LedgerBytes[name], u.clusters[name])
+	if count := u.reported.EarlierEpochCounts[name]; count > 0 {
+		to.reported.EarlierEpochCounts[name] = count
+		delete(u.reported.EarlierEpochCounts, name)
+	}
 	u.total = u.total.add(u.clusters[name], -1)
 	delete(u.reported.LedgerBytes, name)
 	delete(u.clusters, name)
@@ -126,6 +133,7 @@ func (b *Balancer) describeCluster(name string, from *cellUsage) Cluster {
 	cluster := Cluster{Name: name}
 	if from != nil {
 		cluster.LedgerBytes, cluster.FeatureVersion = from.reported.LedgerBytes[name], from.reported.FeatureVersion
+		cluster.EarlierEpochCount = from.reported.EarlierEpochCounts[name]
 		if !b.hasSharedConfig {
 			cluster.ConfigDigest = from.reported.ConfigDigest
 		}
@@ -209,8 +217,7 @@ func (b *Balancer) BuildPlan() api.Plan {
 		move := api.PlannedMove{Cluster: name, From: from.Name, Reason: reason, Refusal: strings.Join(refusals, "; "), MemoryBytes: int64(from.clusters[name].memoryBytes)}
 		if to != nil {
 			move.To = to.Name
-			to.addCluster(name, from.reported.LedgerBytes[name], from.clusters[name])
-			from.removeCluster(name)
+			from.moveCluster(name, to)
 		}
 		plan.Moves = append(plan.Moves, move)
 	}

@@ -10,6 +10,10 @@ type Load struct {
 	InboundBytes map[string]int64 `json:"inbound_bytes,omitempty"`
 	// LimitBytes is the most that the cell's ledgers may use.
 	LimitBytes int64 `json:"limit_bytes"`
+	// MaxEpochCount is the most epochs that the cell's clusters may have, or 0 in the reply of an earlier release.
+	MaxEpochCount int `json:"max_epoch_count,omitempty"`
+	// EarlierEpochCounts has the number of epochs besides the newest, for each cluster that has any.
+	EarlierEpochCounts map[string]int `json:"earlier_epoch_counts,omitempty"`
 	// InputRates has the weight of input per second, for the clusters that have been in the cell long enough.
 	InputRates map[string]int64 `json:"input_rates,omitempty"`
 	CoreCount  int              `json:"core_count"`
@@ -36,4 +40,18 @@ func (l Load) sumLedgerBytes(excluded string) (totalBytes int64) {
 		totalBytes -= ledgers[excluded]
 	}
 	return totalBytes
+}
+
+// countEpochs returns the number of epochs that the cell has or is receiving, without those of the cluster excluded.
+func (l Load) countEpochs(excluded string) int {
+	count := len(l.LedgerBytes) + len(l.InboundBytes)
+	for _, earlierCount := range l.EarlierEpochCounts {
+		count += earlierCount
+	}
+	for _, ledgers := range []map[string]int64{l.LedgerBytes, l.InboundBytes} {
+		if _, isCounted := ledgers[excluded]; isCounted {
+			count--
+		}
+	}
+	return count - l.EarlierEpochCounts[excluded]
 }

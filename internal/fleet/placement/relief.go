@@ -78,8 +78,7 @@ func (b *Balancer) PlanRelief(overloaded []string, isMovable func(cluster string
 				cluster := source.clusters[name]
 				target.utilization = target.predictUtilization(cluster, source)
 				source.utilization -= source.cost * cluster.inputRate
-				target.addCluster(name, source.reported.LedgerBytes[name], cluster)
-				source.removeCluster(name)
+				source.moveCluster(name, target.cellUsage)
 				moves = append(moves, api.PlannedMove{Cluster: name, From: source.Name, To: target.Name, Reason: "load", MemoryBytes: int64(cluster.memoryBytes)})
 			}
 		}

@@ -1,0 +1,4 @@
+package node
+
+// GetMaxClusters returns Options.MaxClusters.
+func (n *Node) GetMaxClusters() int { return n.options.MaxClusters }
