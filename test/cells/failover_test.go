@@ -407,7 +407,7 @@ func TestFailoverRefusesWhatWouldLoseData(t *testing.T) {
 	listSegments := func() []string {
 		paths, err := filepath.Glob(filepath.Join(f.archiveDirectory, "c2/*/*/*/log/*"))
 		require.NoError(t, err)
-		return slices.DeleteFunc(paths, func(path string) bool { return strings.HasSuffix(path, ".tmp") })
+		return slices.DeleteFunc(paths, func(path string) bool { return strings.HasPrefix(filepath.Base(path), ".") })
 	}
 	source := newClient(t, f.lost)
 	sendViolations(t, source, "lost-1:1")

@@ -94,7 +94,7 @@ func waitForAlertLines(t *testing.T, cell *localcell.Cell, count int) (lines []s
 func listObjects(t *testing.T, directory, kind string) []string {
 	paths, err := filepath.Glob(filepath.Join(directory, "*/*/*/*", kind, "*"))
 	require.NoError(t, err)
-	return slices.DeleteFunc(paths, func(path string) bool { return strings.HasSuffix(path, ".tmp") })
+	return slices.DeleteFunc(paths, func(path string) bool { return strings.HasPrefix(filepath.Base(path), ".") })
 }
 
 // checkLossOfCell loses a secured cell twice, with a trial beside it and a change of leader.
