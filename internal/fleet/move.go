@@ -81,7 +81,7 @@ type Mover struct {
 	hasCheckedArchive, hasReachedDirectory atomic.Bool
 }
 
-// MoverOptions has everything that a Mover waits for or draws, so that a simulation can run it. All but Logger, FlushArchive and DetectSuccessor are required.
+// MoverOptions has everything that a Mover waits for or draws, so that a simulation can run it. All but Logger and those of the archiver are required.
 type MoverOptions struct {
 	Node Node
 	// Ownership, Incidents and Leases must be the state machines that Node runs.
@@ -97,6 +97,8 @@ type MoverOptions struct {
 	FlushArchive func(ctx context.Context, timeout time.Duration) error
 	// DetectSuccessor is archiver.Archiver.DetectSuccessor.
 	DetectSuccessor func(ctx context.Context) error
+	// ListArchivedCells is archiver.Archiver.ListCells.
+	ListArchivedCells func(ctx context.Context, fleetID string) ([]string, error)
 	// GetTime measures durations. CallsCellsInOrder keeps the Mover from starting goroutines.
 	GetTime           func() time.Time
 	CallsCellsInOrder bool

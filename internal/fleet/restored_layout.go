@@ -145,6 +145,9 @@ func (m *Mover) confirmLayout(ctx context.Context, change api.CellChange) error 
 	if err := checkConfirmedCells(&s.CellMap, change); err != nil {
 		return err
 	}
+	if err := m.checkArchivedCells(ctx, s, change); err != nil {
+		return err
+	}
 	drained := slices.DeleteFunc(slices.Clone(change.DrainedCells), func(name string) bool {
 		return findCellIndex(&s.CellMap, name) < 0 || s.getCellState(name) == api.CellRemoved
 	})
@@ -160,6 +163,27 @@ func (m *Mover) confirmLayout(ctx context.Context, change api.CellChange) error 
 		return err
 	}
 	return m.rebuildDirectory(ctx, s.Revision+1)
+}
+
+// checkArchivedCells fails if the archive shows that the operator has omitted a cell which was added after the backup of s.
+// Another cell would take its clusters for new.
+func (m *Mover) checkArchivedCells(ctx context.Context, s *snapshot, change api.CellChange) error {
+	if !m.hasArchive() || m.ownership.isRegistered(s) {
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, archiveCheckTimeout)
+	defer cancel()
+	names, err := m.options.ListArchivedCells(ctx, s.Authority.IssueToken("", 0).FleetID)
+	if err != nil { // The store can have been lost together with the fleet.
+		m.options.Logger.Warn("cannot compare the confirmed cells with those in the archive", "error", err)
+	}
+	for _, name := range names {
+		if findCellIndex(&s.CellMap, name) < 0 && !slices.Contains(change.DrainedCells, name) {
+			return fmt.Errorf("%w: the archive also has cell %s of this fleet; start or restore that cell and list it, or pass it in --drained "+
+				"if it was drained after the backup", ErrConflict, name)
+		}
+	}
+	return nil
 }
 
 func checkConfirmedCells(layout *api.CellMap, change api.CellChange) error {

@@ -55,3 +55,13 @@ func TestOpenBugRolledBackCellWithoutTheDirectoryAcknowledgesAClusterThatHasLeft
 	})
 	skipExpectedFailure(t, strings.HasPrefix(reply, "200"), "cell america acknowledges us-1:2, although cell europe owns us-1")
 }
+
+func TestOpenBugConfirmationThatOmitsACellGivesItsClusterASecondOwner(t *testing.T) {
+	t.Parallel()
+	directory := loseDirectoryOfGrownFleet(t, false)
+	if !*isControl {
+		runCommand(t, directory, 0, "cells", "confirm", "c1")
+		waitForReply(t, directory, "late:2", "200")
+	}
+	skipExpectedFailure(t, strings.HasPrefix(postViolation(t, directory, "late:2"), "200"), "cell c1 acknowledges late:2, although cell added owns late")
+}

@@ -13,6 +13,7 @@ import (
 	"github.com/to-harbor/plimsoll/api"
 	"github.com/to-harbor/plimsoll/internal/cell/localcell"
 	"github.com/to-harbor/plimsoll/internal/fleet"
+	"github.com/to-harbor/plimsoll/internal/fleet/cellmap"
 	"github.com/to-harbor/plimsoll/test/harness"
 )
 
@@ -74,4 +75,30 @@ func TestKeyOfABackupStopsACellOnlyWithAWritersCredentials(t *testing.T) {
 	operator.RecordGrant(forged)
 	_ = operator.Call(t.Context(), http.MethodGet, "/readyz", nil, nil) // A replaced instance need not be ready.
 	waitUntilReplaced(t, running.Cells[0])
+}
+
+// loseDirectoryOfGrownFleet returns the directory's cell, restored from before the cell added got the cluster late. That cell is down.
+func loseDirectoryOfGrownFleet(t *testing.T, hasArchive bool) (directory *localcell.Cell) {
+	archiveDirectory := t.TempDir()
+	running, operator := startFleet(t, localcell.NewDefaultCells(1), localcell.Options{NodeCount: 1})
+	directory = running.Cells[0]
+	if hasArchive {
+		runCommand(t, directory, 0, "config", "apply", harness.WriteFile(t, "config.yaml", fmt.Sprintf("archive: {url: '%s'}", archiveDirectory)))
+	}
+	backupPath := backUpCell(t, directory)
+	added := startAndAddCell(t, running, "added")
+	require.NoError(t, cellmap.WriteFile(running.CellMapFile, running.CellMap.Cells[:1]))
+	require.NoError(t, added.WaitUntilConfirmed(t.Context()))
+	moveCluster(t, operator, "late", "added") // With an archive, the target has a timeline afterwards.
+	sendViolations(t, operator, "late:1")
+	added.Kill()
+	restoreCell(t, directory, backupPath)
+	return directory
+}
+
+func TestConfirmationThatOmitsACellOfTheArchiveIsRefused(t *testing.T) {
+	t.Parallel()
+	directory := loseDirectoryOfGrownFleet(t, true)
+	require.Contains(t, runCommand(t, directory, 2, "cells", "confirm", "c1"), "the archive also has cell added")
+	runCommand(t, directory, 0, "cells", "confirm", "c1", "--drained", "added")
 }

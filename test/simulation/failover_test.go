@@ -5,6 +5,9 @@ import (
 	"errors"
 	"slices"
 	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
 
 	"github.com/to-harbor/plimsoll/api"
 	"github.com/to-harbor/plimsoll/internal/base/platform/simulated"
@@ -38,14 +41,31 @@ func (r *changeRun) waitForSuccessor(cells []string) {
 	})
 }
 
+func (r *changeRun) stopCell(name string) {
+	for _, machine := range r.cells[name].GetMembers() {
+		r.cells[name].StopNode(machine)
+	}
+}
+
 // failOverCell takes the steps of fleet.Failover. A backup stands for the archive, so far more is sent again than after a real loss.
-func (r *changeRun) failOverCell(lost string) {
+func (r *changeRun) failOverCell(lost string, restartsEmpty bool) {
 	backup := r.takeBackup(lost)
+	if restartsEmpty {
+		r.stopCell(lost)
+		r.startRestoredInstance(lost, nil)
+		r.world.RunFor(simulated.DrawDuration(r.random, 0, 10*time.Second))
+	}
 	survivors := slices.DeleteFunc(slices.Clone(r.cellNames), func(name string) bool { return name == lost })
 	r.random.Shuffle(len(survivors), func(i, j int) { survivors[i], survivors[j] = survivors[j], survivors[i] })
 	if lost == directoryCellName {
 		// The former directory still runs, as behind a partition that lets some calls through.
 		r.startTakeovers(survivors[:1+r.random.IntN(len(survivors))])
+	}
+	if restartsEmpty {
+		r.world.RunFor(20 * time.Second)
+		for _, name := range r.cells[lost].GetMembers() {
+			require.Empty(r.t, r.members[name].ownership.GetGrantToken(), "the empty node %s has a grant", name)
+		}
 	}
 	// The first temporary instance can be killed.
 	for range 1 + r.random.IntN(2) {
@@ -61,7 +81,12 @@ func (r *changeRun) failOverCell(lost string) {
 	r.cellNames = slices.DeleteFunc(slices.Clone(r.cellNames), func(name string) bool { return name == lost })
 }
 
-func TestRandomFailovers(t *testing.T) {
+func TestRandomFailovers(t *testing.T) { runRandomFailovers(t, false) }
+
+// The nodes of the lost cell run again with empty disks, as under a supervisor.
+func TestRandomFailoversOfAnEmptyCell(t *testing.T) { runRandomFailovers(t, true) }
+
+func runRandomFailovers(t *testing.T, restartsEmpty bool) {
 	replicatest.RunSeeds(t, 1, func(t *testing.T, seed uint64) {
 		world := simulated.NewWorld(seed)
 		r := &changeRun{moveRun: &moveRun{testFleet: newFleet(t, world)}}
@@ -81,11 +106,9 @@ func TestRandomFailovers(t *testing.T) {
 		if seed%3 == 0 {
 			lost = "b"
 		}
-		r.failOverCell(lost)
+		r.failOverCell(lost, restartsEmpty)
 		world.RunFor(faultPeriod + simulated.MaxFaultDuration)
-		for _, machine := range r.cells[lost].GetMembers() {
-			r.cells[lost].StopNode(machine)
-		}
+		r.stopCell(lost)
 		r.waitUntilComplete()
 		r.checkPages()
 		for memberIndex := range 3 {

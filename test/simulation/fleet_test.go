@@ -59,6 +59,8 @@ type testFleet struct {
 	lossRate float64
 	// getUtilization may be nil.
 	getUtilization func(cell string) float64
+	// recoveryCounts has the number of forced recoveries of each cell, which lose no entry.
+	recoveryCounts map[string]uint64
 	// isEnded makes the coroutines that are left return.
 	isEnded bool
 }
@@ -73,6 +75,8 @@ type fleetMember struct {
 	paging    *paging.Service
 	// isReplaced reports that another instance runs at the servers of the member's cell.
 	isReplaced func() bool
+	// getRecoveryCount returns the number of forced recoveries with intact disks in the member's cell.
+	getRecoveryCount func() uint64
 	// isAssigning is set during a call of AssignClusters.
 	isAssigning bool
 }
@@ -149,7 +153,7 @@ func (f *testFleet) startInstance(cellName string, prepareMachine func(*simulate
 }
 
 func (f *testFleet) startMember(cellName string, environment platform.Platform, options node.Options, isReplaced func() bool) *fleetMember {
-	member := &fleetMember{isReplaced: isReplaced}
+	member := &fleetMember{isReplaced: isReplaced, getRecoveryCount: func() uint64 { return f.recoveryCounts[cellName] }}
 	options.Logger = options.Logger.With("node", options.Name)
 	options.OnFailure = func(err error) { f.t.Fatalf("%s failed at %v: %v", options.Name, f.world.GetElapsed(), err) }
 	if f.getUtilization != nil {

@@ -37,7 +37,7 @@ func TestOwnerEndsThePageThatALostCellSentDuringAMove(t *testing.T) {
 	page := api.Incident{ID: name + ":1:cluster-unchecked:1", Cluster: name, Rule: api.IncidentClusterUnchecked, OpenedAt: r.pickMember("b").GetCellTime()}
 	r.pager.openPages[page.ID] = api.NotificationData{Incident: &page, Instance: "lost"}
 
-	r.failOverCell("b")
+	r.failOverCell("b", false)
 	r.waitUntilComplete()
 	require.Contains(t, r.pager.openPages, page.ID)
 	r.checkPages()

@@ -261,6 +261,10 @@ func (r *moveRun) waitUntilComplete() {
 }
 
 func runRandomMoves(t *testing.T, seed uint64) uint64 {
+	return runRandomMovesWith(t, seed, func(*moveRun) {})
+}
+
+func runRandomMovesWith(t *testing.T, seed uint64, scheduleFaults func(*moveRun)) uint64 {
 	world := simulated.NewWorld(seed)
 	r := &moveRun{testFleet: newFleet(t, world)}
 	defer func() { r.isEnded = true }()
@@ -280,6 +284,7 @@ func runRandomMoves(t *testing.T, seed uint64) uint64 {
 		}
 	}
 	r.lossRate = simulated.Pick(r.random, []float64{0, 0.05, 0.15})
+	scheduleFaults(r)
 	world.RunFor(faultPeriod + simulated.MaxFaultDuration)
 
 	r.waitUntilComplete()

@@ -65,6 +65,7 @@ func Open(environment platform.Platform, options Options) (_ *Service, err error
 	}
 	options.Mover.FlushArchive = func(ctx context.Context, timeout time.Duration) error { return s.Archiver.Flush(ctx, timeout) }
 	options.Mover.DetectSuccessor = func(ctx context.Context) error { return s.Archiver.DetectSuccessor(ctx) }
+	options.Mover.ListArchivedCells = func(ctx context.Context, fleetID string) ([]string, error) { return s.Archiver.ListCells(ctx, fleetID) }
 	s.Mover = fleet.NewMover(options.Mover)
 	s.Mover.RequireFirstSync()
 	s.Incidents.SetDepartureCheck(s.Ownership.MayHaveLeft)
