@@ -109,3 +109,35 @@ func TestExpiryDistrustsTheClock(t *testing.T) {
 	f.putEntryAt(9002, startTime.Add(700*day))
 	require.Equal(t, 8, deleteExpired(startTime.Add(700*day)))
 }
+
+// A node that returns archives the checkpoint that it wrote before it stopped.
+func TestCheckpointFromBeforeADowntimeKeepsItsSegments(t *testing.T) {
+	f, returnedAt := newFixture(t), startTime.Add(5*day+12*time.Hour)
+	for sequence := uint64(1); sequence <= 8; sequence++ {
+		f.putEntryAt(sequence, getTime(sequence).Add(time.Duration(sequence/6)*returnedAt.Sub(startTime)))
+	}
+	start := f.putCheckpoint(8, returnedAt.Add(8*time.Second), 2)
+	require.NoError(t, f.timeline.DeleteExpired(t.Context(), f.store, start.Time, day))
+	require.GreaterOrEqual(t, len(f.scanSegments(start)), 6)
+}
+
+func TestArchiveOfARemovedCellExpires(t *testing.T) {
+	f := newFixture(t)
+	own, removed := f.timeline, f.timeline
+	removed.Grant.Cell = "removed"
+	f.timeline = removed
+	f.putEntryAt(1, startTime)
+	// Release 0.3.0 wrote no end markers.
+	require.NoError(t, f.store.DeleteAll(t.Context(), removed.String()+"/ends/"))
+	f.timeline = own
+	for days, expectedCount := range []int{1, 1, 1, 0} {
+		now := startTime.Add(time.Duration(days) * day)
+		f.putEntryAt(uint64(days+1), now)
+		require.NoError(t, own.DeleteExpired(t.Context(), f.store, now, day, "removed"))
+		require.Len(t, f.store.ListKeys(removed.String()+"/2027"), expectedCount)
+	}
+	// A query for a later time needs nothing of that cell.
+	lastTime, err := removed.FindLastSegmentTime(t.Context(), f.store)
+	require.NoError(t, err)
+	require.Equal(t, startTime, lastTime)
+}

@@ -45,6 +45,18 @@ func (t Timeline) findEndMarker(ctx context.Context, store Store) (Object, error
 	return Object{}, err
 }
 
+// ensureEndMarker lets the end of a timeline that release 0.3.0 has finished outlast its segments.
+func (t Timeline) ensureEndMarker(ctx context.Context, store Store) error {
+	if end, err := t.findEndMarker(ctx, store); err != nil || end.Sequence > 0 {
+		return err
+	}
+	last, err := t.findLastDatedSegment(ctx, store)
+	if err != nil || last.Key == "" {
+		return err
+	}
+	return t.MarkEnd(ctx, store, last.Sequence, last.Time)
+}
+
 // deleteOldEndMarkers keeps two groups, because the last can be empty.
 func (t Timeline) deleteOldEndMarkers(ctx context.Context, store Store) error {
 	directory := t.String() + "/" + endDirectory

@@ -9,16 +9,27 @@ import (
 // expiryMarginDays keeps the day before the oldest retained one, whose checkpoint the first minutes of that day need.
 const expiryMarginDays = 2
 
-// DeleteExpired deletes, in every timeline of t's cell up to t, each day that no time within retention before now needs.
+// DeleteExpired deletes, in every timeline of t's cell up to t and in those of removedCells, each day that no time within
+// retention before now needs.
 //
 // A wrong clock cannot erase the archive. A day expires only once the cell has archived on as many later days as retention
 // has, so a jump of any length counts as one day. And a day stays if it has objects that follow those of a retained day.
-func (t Timeline) DeleteExpired(ctx context.Context, store Store, now time.Time, retention time.Duration) error {
+func (t Timeline) DeleteExpired(ctx context.Context, store Store, now time.Time, retention time.Duration, removedCells ...string) error {
 	lineage, err := t.ListLineage(ctx, store)
 	if err != nil {
 		return err
 	}
 	lineage = lineage[:slices.Index(lineage, t)+1]
+	for _, name := range removedCells {
+		removed, err := t.ListMemberLineage(ctx, store, name)
+		if err == nil && len(removed) > 0 {
+			err = removed[len(removed)-1].ensureEndMarker(ctx, store)
+		}
+		if err != nil {
+			return err
+		}
+		lineage = append(lineage, removed...)
+	}
 	dayLists := make([][]time.Time, len(lineage))
 	for index, timeline := range lineage {
 		if dayLists[index], err = timeline.listDays(ctx, store); err != nil {

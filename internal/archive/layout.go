@@ -123,6 +123,12 @@ func (t Timeline) ListLineage(ctx context.Context, store Store) (timelines []Tim
 	return timelines, err
 }
 
+// ListMemberLineage is ListLineage for the cell name of t's fleet.
+func (t Timeline) ListMemberLineage(ctx context.Context, store Store, name string) ([]Timeline, error) {
+	t.Grant.Cell = name
+	return t.ListLineage(ctx, store)
+}
+
 // ListTimelines returns the timelines of all cells. Those of one lineage are adjacent, oldest first.
 func ListTimelines(ctx context.Context, store Store) (timelines []Timeline, err error) {
 	cells, err := store.List(ctx, "")

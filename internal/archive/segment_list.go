@@ -50,6 +50,9 @@ func (c *Checkpoint) listSegments(ctx context.Context, store Store, until time.T
 			return nil, err
 		}
 	}
+	if err := list.addPrecedingDays(ctx); err != nil {
+		return nil, err
+	}
 	if err := list.fillGaps(ctx, until); err != nil {
 		return nil, err
 	}
@@ -76,6 +79,20 @@ func (l *segmentList) addDay(ctx context.Context, dayStart time.Time, firstSeque
 		slices.SortStableFunc(l.objects, compareObjects)
 	}
 	return err
+}
+
+// addPrecedingDays goes back until the list starts well before the checkpoint, whose files can be from before a long downtime.
+func (l *segmentList) addPrecedingDays(ctx context.Context) error {
+	firstSequence := l.start.getFirstUsefulSequence()
+	for index := len(l.unlistedDays) - 1; index >= 0 && !l.start.IsStandalone && (len(l.objects) == 0 || l.objects[0].Sequence > firstSequence); index-- {
+		if dayStart := l.unlistedDays[index]; dayStart.Before(l.start.Time) {
+			l.unlistedDays = slices.Delete(l.unlistedDays, index, index+1)
+			if err := l.addDay(ctx, dayStart, 0, 0); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
 }
 
 // fillGaps lists further days while a sequence is absent. A wrong clock writes to the outermost days, so they come first.

@@ -49,16 +49,25 @@ func describeLineages(ctx context.Context, store Store, timelines []Timeline) st
 	return strings.Join(descriptions, ", ")
 }
 
-// FindLastSegmentTime returns the time in the name of the timeline's last segment, or the zero time.
+// FindLastSegmentTime returns the time of the timeline's last segment, also if that has expired, or the zero time.
 func (t Timeline) FindLastSegmentTime(ctx context.Context, store Store) (time.Time, error) {
+	last, err := t.findLastDatedSegment(ctx, store)
+	if err == nil && last.Key == "" {
+		last, err = t.findEndMarker(ctx, store)
+	}
+	return last.Time, err
+}
+
+// findLastDatedSegment returns the segment with the latest time, or the zero Object.
+func (t Timeline) findLastDatedSegment(ctx context.Context, store Store) (Object, error) {
 	days, err := t.listDays(ctx, store)
 	for index := len(days) - 1; err == nil && index >= 0; index-- {
 		var objects []Object
 		if objects, err = t.listObjects(ctx, store, days[index], segmentDirectory); len(objects) > 0 {
-			return slices.MaxFunc(objects, func(a, b Object) int { return a.Time.Compare(b.Time) }).Time, err
+			return slices.MaxFunc(objects, func(a, b Object) int { return a.Time.Compare(b.Time) }), err
 		}
 	}
-	return time.Time{}, err
+	return Object{}, err
 }
 
 // HasSegment reports whether the timeline has a segment up to until.
@@ -88,4 +97,30 @@ func NewRetentionError(ctx context.Context, store Store, timelines []Timeline) e
 		}
 	}
 	return fmt.Errorf("every checkpoint of the cell is %w", ErrMissing)
+}
+
+// HasLogThrough reports whether the newest checkpoint is that of checkpointSequence or later, and can be restored through sequence.
+// It reads all that a restore would.
+func (t Timeline) HasLogThrough(ctx context.Context, store Store, checkpointSequence, sequence uint64) (bool, error) {
+	for object, err := range t.ListCheckpoints(ctx, store, EndOfTime) {
+		var newest *Checkpoint
+		if err == nil {
+			newest, err = t.GetCheckpoint(ctx, store, object)
+		}
+		for index := 0; err == nil && index < len(newest.Parts); index++ {
+			_, err = getVerified(ctx, store, newest.getPartKey(newest.Parts[index].Name))
+		}
+		reached := object.Sequence
+		if err == nil {
+			err = newest.ScanLog(ctx, store, EndOfTime, func(segment *Segment) error {
+				reached = max(reached, segment.Sequence)
+				return nil
+			})
+		}
+		if IsContentError(err) {
+			return false, nil
+		}
+		return err == nil && object.Sequence >= checkpointSequence && reached >= sequence, err
+	}
+	return false, nil
 }

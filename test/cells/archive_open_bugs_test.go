@@ -2,47 +2,43 @@ package cells_test
 
 import (
 	"fmt"
-	"path/filepath"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"github.com/to-harbor/plimsoll/action"
 	"github.com/to-harbor/plimsoll/api"
-	"github.com/to-harbor/plimsoll/client"
 	"github.com/to-harbor/plimsoll/internal/cell/localcell"
 	"github.com/to-harbor/plimsoll/test/harness"
 )
 
-func sendTenantPod(t *testing.T, operator *client.Client, cluster string) {
-	actions, err := action.ParseJSONLines(fmt.Appendf(nil, `{"cluster":%[1]q,"version":1,"put_namespace":{"name":"web","tenant":"acme"}}
-{"cluster":%[1]q,"version":2,"bind":{"pod":"p","namespace":"web","node":"n","requests":{"gpu":1}}}`, cluster))
-	require.NoError(t, err)
-	require.NoError(t, operator.Send(t.Context(), actions))
+func TestOpenBugGrowingACellOfOneLeavesAHoleInTheArchive(t *testing.T) {
+	cell, operator, url, since := startArchiveWithPod(t)
+	if !*isControl {
+		original := waitForGrant(t, cell, 0)
+		added, err := cell.AddNode()
+		require.NoError(t, err)
+		harness.RunCommand(t, 0, "members", "add", fmt.Sprint(added.Name, "=", added.PeerAddress), "--server", cell.Nodes[0].URL)
+		require.NoError(t, added.Start())
+		waitForGrant(t, cell, original.Term)
+	}
+	skipExpectedFailure(t, countArchiveHoles(t, cell, operator, url, since) > 0, "the archive lacks the time in which a cell of one took a new term")
 }
 
-func TestOpenBugDrainedCellOmitsItsLastPeriodFromTheIndex(t *testing.T) {
-	url, period := t.TempDir(), "1h" // The first period is at least that long, so it is also the last.
-	if *isControl {
-		period = "2s"
+func TestOpenBugCellWithoutAnArchiveLosesItsAlertsSinceTheBackup(t *testing.T) {
+	cell, operator := harness.StartCell(t, localcell.Options{NodeCount: 1})
+	sendViolations(t, operator, "eu-1:1")
+	backupPath := backUpCell(t, cell)
+	sendViolations(t, operator, "eu-2:1")
+	if !*isControl {
+		restoreCellInMode(t, cell, backupPath, "--replace=standalone")
 	}
-	fleet, operator := startFleet(t, []api.Cell{{Name: "europe", Default: true}, {Name: "america"}}, localcell.Options{NodeCount: 1, Arguments: []string{"--checkpoint-interval", "1s", "--archive-index-period", period}})
-	directory, america := fleet.Cells[0], newClient(t, fleet.Cells[1])
-	hasIntervals := func() bool {
-		paths, err := filepath.Glob(filepath.Join(url, "america/*/*/*/intervals/*/*.parquet"))
-		return err == nil && len(paths) > 0
-	}
-	runCommand(t, directory, 0, "config", "apply", harness.WriteFile(t, "config.yaml", fmt.Sprintf("archive: {url: '%s'}", url)))
-	waitUntilCellsAreArchived(t, operator, america)
-	sendTenantPod(t, operator, "us-1")
-	runCommand(t, directory, 0, "cells", "move", "us-1", "america")
-	waitUntilCellsAreArchived(t, america)
-	if *isControl {
-		harness.WaitUntil(t, func(c *assert.CollectT) { require.True(c, hasIntervals()) })
-	}
-
-	runCommand(t, directory, 0, "cells", "drain", "america")
-	fleet.Cells[1].Kill()
-	skipExpectedFailure(t, !hasIntervals(), "no Parquet file has the pod that the drained cell america had in its last period")
+	var alerts []api.Alert
+	harness.WaitUntil(t, func(c *assert.CollectT) {
+		var err error
+		alerts, err = operator.Alerts(t.Context(), api.AlertQuery{})
+		require.NoError(c, err)
+		require.True(c, len(alerts) == 2 || len(alerts) == 1 && !*isControl)
+	})
+	skipExpectedFailure(t, len(alerts) == 1, "a restore from a backup loses the later alerts")
 }

@@ -15,7 +15,7 @@ import (
 const lastSegmentMargin = time.Minute
 
 // SummarizeMember is Summarize for one cell of a fleet, which can have been added or removed during the time of query.
-// No time is missing before an archive that starts without a cluster, or after the archive of a removed cell.
+// No time is missing before an archive that starts before the first cluster, or after the archive of a removed cell.
 func (r *Reader) SummarizeMember(ctx context.Context, query intervals.Query, isRemoved bool) (*intervals.Summary, error) {
 	query.Since, query.Until = query.Since.Truncate(time.Microsecond), query.Until.Truncate(time.Microsecond)
 	total := intervals.NewSummary(query)
@@ -47,24 +47,14 @@ func (r *Reader) SummarizeMember(ctx context.Context, query intervals.Query, isR
 	return total, nil
 }
 
-// skipTimeBeforeEmptyStart returns the start of the archive if that follows since and has no ledger, and otherwise since.
+// skipTimeBeforeEmptyStart returns the start of the archive if that follows since and the cell had received nothing by
+// then, and otherwise since. A cell that only has no ledger then may have had clusters earlier.
 func (r *Reader) skipTimeBeforeEmptyStart(ctx context.Context, since time.Time) (time.Time, error) {
-	start, err := r.source.FindOldestTime(ctx)
+	start, err := r.source.FindEmptyStart(ctx)
 	if err != nil || !start.After(since) {
 		return since, err
 	}
-	start = start.Add(time.Microsecond - 1).Truncate(time.Microsecond)
-	probe := intervals.Query{UsageQuery: api.UsageQuery{Since: start, Until: start.Add(time.Microsecond)}}
-	summary, err := r.replay(ctx, probe, 0, probe.SelectsCluster, nil)
-	if err != nil {
-		return since, err
-	}
-	for _, history := range summary.Clusters {
-		if len(history.Observed) > 0 {
-			return since, nil
-		}
-	}
-	return start, nil
+	return start.Add(time.Microsecond - 1).Truncate(time.Microsecond), nil
 }
 
 // findArchiveEnd takes the results of Summarize for a query that ends at until.

@@ -149,7 +149,7 @@ func (w *Writer) RebuildOutdatedPeriods(ctx context.Context, shouldYield func() 
 	reader := NewReader(w.Source)
 	names, err := reader.listIndexes(ctx, time.Time{}, archive.EndOfTime)
 	if err != nil || len(names) == 0 {
-		return false, err
+		return err == nil, err
 	}
 	lastDay := names[len(names)-1].Since.Truncate(dayDuration)
 	periods := slices.DeleteFunc(slices.Clone(names), func(name archive.IndexName) bool { return name.IsDay })

@@ -46,6 +46,20 @@ func (w *Writer) getTimeline() archive.Timeline { return w.Source.Timelines[len(
 
 // WriteDuePeriods indexes each period that ends before archivedUntil. It returns the archivedUntil that the next one needs.
 func (w *Writer) WriteDuePeriods(ctx context.Context, archivedUntil time.Time) (dueTime time.Time, err error) {
+	return w.extendIndex(ctx, archive.EndOfTime, archivedUntil)
+}
+
+// WriteLastPeriods indexes the archive of a cell that has stopped for good through end, the time of its last segment.
+func (w *Writer) WriteLastPeriods(ctx context.Context, end time.Time) error {
+	_, err := w.extendIndex(ctx, end, end.Add(time.Microsecond))
+	if _, isMissing := errors.AsType[*node.MissingWindowError](err); isMissing {
+		return nil // The rest has expired, or was never archived.
+	}
+	return err
+}
+
+// extendIndex is WriteDuePeriods for the time until until.
+func (w *Writer) extendIndex(ctx context.Context, until, archivedUntil time.Time) (dueTime time.Time, err error) {
 	reader := NewReader(w.Source)
 	last, err := w.findLastIndex(ctx, reader)
 	if err == nil && last != nil {
@@ -69,7 +83,7 @@ func (w *Writer) WriteDuePeriods(ctx context.Context, archivedUntil time.Time) (
 			return dueTime, err
 		}
 	}
-	return w.writePeriods(ctx, reader, since, last, archive.EndOfTime, archivedUntil)
+	return w.writePeriods(ctx, reader, since, last, until, archivedUntil)
 }
 
 // writePeriods is WriteDuePeriods for the time from since until until. last, which can be nil, is the index that ends at since.

@@ -197,5 +197,5 @@ func (a *Archiver) deleteExpired(ctx context.Context, target destination) error 
 		return err
 	}
 	a.hasExpired, a.expiredAt = true, a.Clock.Elapsed()
-	return target.timeline.DeleteExpired(ctx, target.store, current.Checkpoint.Time, a.Node.Config().Archive.GetRetention())
+	return target.timeline.DeleteExpired(ctx, target.store, current.Checkpoint.Time, a.Node.Config().Archive.GetRetention(), a.listRemovedCells()...)
 }

@@ -28,6 +28,7 @@ func (a *Archiver) NewIndexTask(period time.Duration, logger *slog.Logger) fleet
 	// The store is not asked again before the archive has reached dueTime, unless the clock steps back.
 	var dueTime, previousTime time.Time
 	var rebuiltDestination string
+	removed := removedCellIndexer{Archiver: a, period: period, logger: logger, finishedNames: map[string]bool{}}
 	run := func(ctx context.Context, target destination) error {
 		current, isRevised := a.Cursor.current.Load(), a.Node.GetFeatureVersion().Has(feature.ArchiveIndexRevision2)
 		if current.Time.Before(previousTime) {
@@ -35,7 +36,13 @@ func (a *Archiver) NewIndexTask(period time.Duration, logger *slog.Logger) fleet
 		}
 		previousTime = current.Time
 		isDue := func() bool { return a.getSettledTime().After(dueTime) }
-		if current.Destination != target.getDigest() || !isDue() {
+		if current.Destination != target.getDigest() {
+			return nil
+		}
+		if isRevised {
+			removed.indexRemovedCells(ctx, target, isDue)
+		}
+		if !isDue() {
 			return nil
 		}
 		err := a.runIndexWriter(ctx, target, logger, func(writer *archiveindex.Writer) (err error) {
@@ -91,10 +98,14 @@ func selectIndexWriter(health *api.Health) string {
 	return slices.Max(followers)
 }
 
+func getFreeBytes(memory api.MemoryStatus) int64 {
+	return memory.LimitBytes - memory.LedgerBytes - memory.ReservedBytes
+}
+
 // countIndexPasses returns the number of replays that each fit into half of what the ledgers leave of their memory. It
 // fails if the largest ledger cannot be replayed in all of that.
 func countIndexPasses(memory api.MemoryStatus, largestLedgerBytes int64) (int, error) {
-	freeBytes := memory.LimitBytes - memory.LedgerBytes - memory.ReservedBytes
+	freeBytes := getFreeBytes(memory)
 	if neededBytes := replayBytesPerLedgerByte * largestLedgerBytes; neededBytes >= freeBytes {
 		return 0, fmt.Errorf("the replay of the largest ledger needs %d bytes, but the ledgers leave %d; raise --memory-limit", neededBytes, freeBytes)
 	}

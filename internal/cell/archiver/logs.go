@@ -51,7 +51,14 @@ func (a *Archiver) uploadLogs(ctx context.Context, target destination) error {
 		return err
 	}
 	if current.Destination != target.getDigest() {
-		return a.startLogs(ctx, target, current, cut)
+		isSame, err := isSameArchive(ctx, target, current)
+		if err != nil {
+			return err
+		}
+		if !isSame {
+			return a.startLogs(ctx, target, current, cut)
+		}
+		current.Destination = target.getDigest()
 	}
 	// The store can still return with its objects, so the archive does not start again at once.
 	err = target.timeline.CheckStart(ctx, target.store, current.StartIndexes)
@@ -75,6 +82,22 @@ func (a *Archiver) uploadLogs(ctx context.Context, target destination) error {
 		current = next
 	}
 	return nil
+}
+
+// isSameArchive reports whether target has all that current describes, as after a change of only the spelling of archive.url.
+func isSameArchive(ctx context.Context, target destination, current cursor) (bool, error) {
+	if current.Destination == "" {
+		return false, nil
+	}
+	err := target.timeline.CheckStart(ctx, target.store, current.StartIndexes)
+	if errors.Is(err, archive.ErrMissing) {
+		return false, nil
+	}
+	if err != nil {
+		return false, err
+	}
+	// A copy of the store that is still in progress can have the markers without the segments.
+	return target.timeline.HasLogThrough(ctx, target.store, current.Checkpoint.Sequence, current.Sequence)
 }
 
 // uploadSegment archives the entries after current, towards cut, and returns the committed cursor.

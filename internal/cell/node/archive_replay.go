@@ -44,6 +44,8 @@ type ArchiveReplay struct {
 	WorkerCount int
 	// ScratchDirectory holds the temporary files. "" selects that of the system.
 	ScratchDirectory string
+	// MaxClusterFileBytes, unless it is 0, fails a replay that would load a larger file.
+	MaxClusterFileBytes int64
 	// InMemoryStores must equal that of the Options of the cell that wrote the archive.
 	InMemoryStores bool
 }
@@ -129,6 +131,15 @@ func (r ArchiveReplay) FindOldestTime(ctx context.Context) (time.Time, error) {
 	return r.findNextStart(ctx, r.Timelines, time.Time{})
 }
 
+// FindEmptyStart returns the result of FindOldestTime if the cell had received nothing by then, and otherwise the zero time.
+func (r ArchiveReplay) FindEmptyStart(ctx context.Context) (time.Time, error) {
+	start, manifest, err := r.findNextCheckpoint(ctx, r.Timelines, time.Time{})
+	if manifest == nil || manifest.Volume.ActionCount > 0 || len(manifest.Clusters) > 0 {
+		return time.Time{}, err
+	}
+	return start, nil
+}
+
 // FindTimelineEnd returns the time from which a later timeline wins over Timelines[index], or the zero time.
 func (r ArchiveReplay) FindTimelineEnd(ctx context.Context, index int) (time.Time, error) {
 	return r.findNextStart(ctx, r.Timelines[index+1:], time.Time{})
@@ -136,6 +147,12 @@ func (r ArchiveReplay) FindTimelineEnd(ctx context.Context, index int) (time.Tim
 
 // findNextStart returns the first time after after at which a replay of timelines can start, or the zero time.
 func (r ArchiveReplay) findNextStart(ctx context.Context, timelines []archive.Timeline, after time.Time) (time.Time, error) {
+	start, _, err := r.findNextCheckpoint(ctx, timelines, after)
+	return start, err
+}
+
+// findNextCheckpoint is findNextStart with the manifest of that checkpoint, or nil.
+func (r ArchiveReplay) findNextCheckpoint(ctx context.Context, timelines []archive.Timeline, after time.Time) (time.Time, *checkpoint.Manifest, error) {
 	for _, timeline := range timelines {
 		// The files of a standalone checkpoint can be newer than its time.
 		objects, err := timeline.ListCheckpointsAfter(ctx, r.Store, after.Add(-time.Hour))
@@ -146,17 +163,17 @@ func (r ArchiveReplay) findNextStart(ctx context.Context, timelines []archive.Ti
 				manifest, err = decodeArchivedManifest(index)
 			}
 			if err != nil && !archive.IsContentError(err) {
-				return time.Time{}, err
+				return time.Time{}, nil, err
 			}
 			if err == nil && getReplayStart(index, manifest).After(after) {
-				return getReplayStart(index, manifest), nil
+				return getReplayStart(index, manifest), manifest, nil
 			}
 		}
 		if err != nil {
-			return time.Time{}, err
+			return time.Time{}, nil, err
 		}
 	}
-	return time.Time{}, nil
+	return time.Time{}, nil, nil
 }
 
 // getReplayStart returns a time after all input in the files of a checkpoint.
@@ -165,6 +182,16 @@ func getReplayStart(index *archive.Checkpoint, manifest *checkpoint.Manifest) ti
 		return manifest.CreatedAt
 	}
 	return index.Time
+}
+
+// checkClusterFiles takes ArchiveReplay.MaxClusterFileBytes. Only small clusters are packed.
+func checkClusterFiles(manifest *checkpoint.Manifest, maxBytes int64) error {
+	for _, listed := range manifest.Clusters {
+		if file, _ := manifest.FindFile(listed.GetPath()); maxBytes > 0 && !listed.IsPacked() && file.Size > maxBytes {
+			return fmt.Errorf("the file of cluster %s has %d bytes, and this node has the memory to replay %d", listed.Name, file.Size, maxBytes)
+		}
+	}
+	return nil
 }
 
 var (
@@ -184,6 +211,9 @@ func (r ArchiveReplay) replayCheckpoint(ctx context.Context, index *archive.Chec
 	}
 	if avoidsRecent && !index.IsStandalone && mayHaveInputSince(manifest.CreatedAt, r.Since) {
 		return reached, errCheckpointIsRecent
+	}
+	if err := checkClusterFiles(manifest, r.MaxClusterFileBytes); err != nil {
+		return reached, err
 	}
 	directory, err := os.MkdirTemp(r.ScratchDirectory, "plimsoll-replay-")
 	if err != nil {

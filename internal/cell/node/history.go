@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"slices"
+	"time"
 
 	"github.com/to-harbor/plimsoll/internal/cell/checkpoint"
 	"github.com/to-harbor/plimsoll/internal/cell/pipeline"
@@ -20,6 +21,9 @@ type history struct {
 	node *Node
 	// start is nil for the empty state before the first entry.
 	start *checkpoint.Checkpoint
+	// isRestored says that the cell was restored from start. resumedAt is then set by readHistories.
+	isRestored bool
+	resumedAt  time.Time
 	// readEntries returns at least one committed entry of group from first on, or io.EOF.
 	readEntries func(log *carryingLog, group int, first uint64) ([]replica.Entry, error)
 }
@@ -39,7 +43,7 @@ func (n *Node) listHistories(ctx context.Context) (histories []*history, err err
 		for _, start := range n.checkpoints.List() {
 			if start.CanStartExport() && start.Covers(truncatedIndexes) {
 				n.checkpointer.pinUntilDone(ctx, start)
-				listed = append(listed, &history{node: n, start: start, readEntries: readEntries})
+				listed = append(listed, &history{node: n, start: start, isRestored: n.log.IsOrigin(start.Positions), readEntries: readEntries})
 			}
 		}
 		if len(listed) == 0 {

@@ -11,6 +11,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/to-harbor/plimsoll/internal/archive"
+	"github.com/to-harbor/plimsoll/internal/cell/control"
 	"github.com/to-harbor/plimsoll/internal/cell/pipeline"
 	"github.com/to-harbor/plimsoll/internal/engine/cluster"
 	"github.com/to-harbor/plimsoll/internal/raftlog/replica"
@@ -19,12 +20,13 @@ import (
 // coresPerReplayWorker leaves most of a node to its own evaluation.
 const coresPerReplayWorker = 4
 
-// getStartTime returns a time after all input in the checkpoint, or the zero time for the empty state.
+// getStartTime returns a time after all input in the checkpoint, or the zero time for the empty state. A restored state
+// says nothing about the time until the cell has resumed, in which its predecessor may have run.
 func (h *history) getStartTime() time.Time {
 	if h.start == nil {
 		return time.Time{}
 	}
-	return h.start.CreatedAt
+	return slices.MaxFunc([]time.Time{h.start.CreatedAt, h.resumedAt}, time.Time.Compare)
 }
 
 // findOldestTime is getStartTime, or for the empty state the time of the first input, or the present if there is none.
@@ -32,9 +34,18 @@ func (h *history) findOldestTime() (time.Time, error) {
 	if h.start != nil {
 		return h.getStartTime(), nil
 	}
+	return h.findFirstEntryTime(h.node.listGroups()[1:])
+}
+
+// findFirstEntryTime returns the earliest time with which one of the logs of groups continues h, or the present.
+func (h *history) findFirstEntryTime(groups []int) (time.Time, error) {
 	oldest, log := h.node.GetCellTime(), &carryingLog{Set: h.node.log, loop: h.node.Loop}
-	for _, group := range h.node.listGroups()[1:] {
-		for index := uint64(1); ; {
+	for _, group := range groups {
+		index := uint64(1)
+		if h.start != nil {
+			index += h.start.Positions.Groups[group].Index
+		}
+		for {
 			entries, err := h.readEntries(log, group, index)
 			if errors.Is(err, io.EOF) {
 				break
@@ -43,17 +54,32 @@ func (h *history) findOldestTime() (time.Time, error) {
 				return oldest, err
 			}
 			if first := slices.IndexFunc(entries, func(entry replica.Entry) bool { return len(entry.Data) > 0 }); first >= 0 {
-				input, err := cluster.ParseInput(entries[first].Data)
+				at, err := parseEntryTime(group, entries[first].Data)
 				if err != nil {
 					return oldest, err
 				}
-				oldest = slices.MinFunc([]time.Time{oldest, input.Time}, time.Time.Compare)
+				oldest = slices.MinFunc([]time.Time{oldest, at}, time.Time.Compare)
 				break
 			}
 			index += uint64(len(entries))
 		}
 	}
 	return oldest, nil
+}
+
+func parseEntryTime(group int, data []byte) (time.Time, error) {
+	if group == replica.ControlGroup {
+		entry, err := control.DecodeEntry(data)
+		if err != nil {
+			return time.Time{}, err
+		}
+		return entry.Time, nil
+	}
+	input, err := cluster.ParseInput(data)
+	if err != nil {
+		return time.Time{}, err
+	}
+	return input.Time, nil
 }
 
 // replayCluster is replayGroup for the cluster name.

@@ -53,6 +53,11 @@ func (n *Node) readHistories(ctx context.Context, read func([]*history, *verdict
 		return err
 	}
 	histories, err := n.listHistories(ctx)
+	for _, start := range histories {
+		if err == nil && start.isRestored {
+			start.resumedAt, err = start.findFirstEntryTime(n.listGroups())
+		}
+	}
 	if err == nil {
 		err = read(histories, verdicts)
 	}

@@ -97,5 +97,10 @@ func (s *Set) GetDataLossID() uint64 {
 	return id
 }
 
+// IsOrigin reports whether the cell was restored from a checkpoint with positions.
+func (s *Set) IsOrigin(positions Positions) bool {
+	return s.state.Cell != nil && s.state.Cell.IsRestored && s.state.Cell.Origin == positions.getDigest()
+}
+
 // IsTrial reports that this node is in a cell that was formed with Options.IsTrial, or is about to form one.
 func (s *Set) IsTrial() bool { return s.options.IsTrial || s.state.Cell != nil && s.state.Cell.IsTrial }
