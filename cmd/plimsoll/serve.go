@@ -13,7 +13,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/KimMachineGun/automemlimit/memlimit"
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/collectors"
 	"github.com/spf13/cobra"
@@ -151,7 +150,7 @@ func findMemoryLimit(requestedBytes int64) (int64, error) {
 	if requestedBytes > 0 {
 		return requestedBytes, nil
 	}
-	limit, err := memlimit.Set(memlimit.WithProvider(memlimit.ApplyFallback(memlimit.FromCgroup, memlimit.FromSystem)))
+	limit, err := host.FindMemoryLimit()
 	if err != nil {
 		return 0, fmt.Errorf("find the memory limit; pass --memory-limit instead: %w", err)
 	}

@@ -65,7 +65,7 @@ func (f *serveFlags) register(command *cobra.Command) {
 	sizeVar(&options.CatchUpBytesPerSecond, "catch-up-rate", node.DefaultCatchUpBytesPerSecond, "bytes per second that a node which is behind copies from a peer")
 	flags.Int64Var(&options.MaxReplayActions, "max-replay-actions", node.DefaultMaxReplayActions, "lag above which a node copies a peer's checkpoint instead of replaying the logs")
 	flags.IntVar(&options.MaxClusters, "max-clusters", node.DefaultMaxClusters, "number of clusters, epochs included, at which actions of new ones are refused")
-	sizeVar(&options.MemoryLimitBytes, "memory-limit", 0, "memory of the process, half of which is for ledgers (default: GOMEMLIMIT, or 90% of the cgroup's limit or of the machine)")
+	sizeVar(&options.MemoryLimitBytes, "memory-limit", 0, "memory of the process, half of which is for ledgers (default: GOMEMLIMIT, or 90% of the cgroup's limit, RLIMIT_DATA or the machine)")
 	cobra.CheckErr(command.MarkFlagRequired("data-dir"))
 }
 

@@ -34,6 +34,8 @@ type Review struct {
 	Unchecked []UncheckedCluster `json:"unchecked,omitempty"`
 	// Reassigned lists expected clusters that have never reported here, and for which another cell is now responsible.
 	Reassigned []string `json:"reassigned,omitempty"`
+	// OverflowCount, unless it is 0, ends the delays of each cluster that has at least that many delayed records.
+	OverflowCount int `json:"overflow_count,omitempty"`
 }
 
 // UncheckedCluster says where and why the checking of an epoch has stopped.
@@ -53,7 +55,7 @@ func (t *Tracker) NewReviewCommand(review Review) []byte {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	s := t.state
-	due := Review{Number: s.ReviewCount + 1, CheckedAt: review.CheckedAt}
+	due := Review{Number: s.ReviewCount + 1, CheckedAt: review.CheckedAt, OverflowCount: s.findOverflowCount(t.delayedByteLimit.Load())}
 	rewound := s.listRewoundClusters(review.CheckedAt)
 	for _, name := range append([]string{""}, review.Current...) {
 		tracked := s.Clusters[name]
@@ -82,7 +84,7 @@ func (t *Tracker) NewReviewCommand(review Review) []byte {
 			due.Reassigned = append(due.Reassigned, name)
 		}
 	}
-	if len(due.Current)+len(due.Unchecked)+len(due.Reassigned) == 0 && len(s.listUnmutedClusters(review.CheckedAt)) == 0 {
+	if len(due.Current)+len(due.Unchecked)+len(due.Reassigned)+due.OverflowCount == 0 && len(s.listUnmutedClusters(review.CheckedAt)) == 0 {
 		return nil
 	}
 	return encodeJSON(command{Review: &due})
@@ -175,6 +177,9 @@ func (s *State) applyReview(review *Review) error {
 			s.reportAuditTimeout(name, tracked)
 		}
 	}
+	if review.OverflowCount > 0 {
+		s.endOverflowingDelays(review.OverflowCount, review.CheckedAt)
+	}
 	for _, unchecked := range review.Unchecked {
 		s.reportUnchecked(unchecked, review.CheckedAt)
 	}
@@ -210,6 +215,10 @@ func (s *State) reviewCluster(tracked *Cluster, checkedAt time.Time) {
 			s.repeatOpening(open)
 		}
 	}
+	s.reviewDelays(tracked, checkedAt)
+}
+
+func (s *State) reviewDelays(tracked *Cluster, checkedAt time.Time) {
 	for _, ended := range tracked.removeDelayed(func(delayed *Record) bool {
 		return delayed.Timer.mayHaveRunOut() && !delayed.Timer.hasRunOut(checkedAt)
 	}) {
@@ -219,13 +228,18 @@ func (s *State) reviewCluster(tracked *Cluster, checkedAt time.Time) {
 	}
 	tracked.removeDelayed(func(delayed *Record) bool { return delayed.Timer.isObsolete(checkedAt) })
 	for _, due := range tracked.removeDelayed(func(delayed *Record) bool { return delayed.Timer.hasRunOut(checkedAt) }) {
-		due.unpackMembers()
-		if due.Timer.HasReplayedEnd && !due.Timer.isRunning() {
-			due.prependDetail(replayedEndDetail)
-		}
-		if s.Settings.IsPaged(due.Cluster, due.Members[0].Rule) {
-			s.pageBreach(tracked, newRecordBreach(due))
-		}
+		s.pageDelayed(tracked, due)
+	}
+}
+
+// pageDelayed pages for a record that has left tracked.Delayed.
+func (s *State) pageDelayed(tracked *Cluster, due *Record) {
+	due.unpackMembers()
+	if due.Timer.HasReplayedEnd && !due.Timer.isRunning() {
+		due.prependDetail(replayedEndDetail)
+	}
+	if s.Settings.IsPaged(due.Cluster, due.Members[0].Rule) {
+		s.pageBreach(tracked, newRecordBreach(due))
 	}
 }
 

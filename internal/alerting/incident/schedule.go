@@ -19,6 +19,8 @@ type schedule struct {
 	// muted has the summaries of the clusters with a muted incident.
 	muted     map[string]*summary
 	byteCount int64
+	// delayedBytes is the part of byteCount that delayed records take.
+	delayedBytes int64
 	// highestTime is at least each time from which a record measures a duration.
 	highestTime time.Time
 }
@@ -29,6 +31,9 @@ type summary struct {
 	deadline  time.Time
 	heapIndex int
 	byteCount int64
+	// These describe the delayed records.
+	delayedBytes int64
+	delayedCount int
 	// stillMutedIn is the last period in which each muted incident of the cluster was found to stay muted, or nil.
 	stillMutedIn *mutePeriod
 }
@@ -88,6 +93,7 @@ func (s *State) updateSummary(name string) {
 	delete(plan.changed, name)
 	if former := plan.summaries[name]; former != nil {
 		plan.byteCount -= former.byteCount
+		plan.delayedBytes -= former.delayedBytes
 		heap.Remove(&plan.deadlines, former.heapIndex)
 		delete(plan.summaries, name)
 		delete(plan.muted, name)
@@ -95,13 +101,15 @@ func (s *State) updateSummary(name string) {
 	if tracked == nil {
 		return
 	}
-	deadline, byteCount := s.findDeadline(tracked), measureRecords(tracked.Open)+measureRecords(tracked.Delayed)
+	delayedBytes := measureRecords(tracked.Delayed)
+	deadline, byteCount := s.findDeadline(tracked), measureRecords(tracked.Open)+delayedBytes
 	if byteCount == 0 && deadline.Equal(noDeadline) {
 		return
 	}
-	updated := &summary{name: name, deadline: deadline, byteCount: byteCount}
+	updated := &summary{name: name, deadline: deadline, byteCount: byteCount, delayedBytes: delayedBytes, delayedCount: len(tracked.Delayed)}
 	plan.summaries[name] = updated
 	plan.byteCount += byteCount
+	plan.delayedBytes += delayedBytes
 	heap.Push(&plan.deadlines, updated)
 	if tracked.findOpen(func(open *Record) bool { return open.Muted }) != nil {
 		plan.muted[name] = updated

@@ -29,6 +29,8 @@ type Tracker struct {
 	byteCount     atomic.Int64
 	// listMutex lets only one reader of a list compete with the publisher for mutex.
 	listMutex sync.Mutex
+	// delayedByteLimit is the last argument of SetDelayedByteLimit.
+	delayedByteLimit atomic.Int64
 
 	areLimitsUndecided atomic.Bool
 }

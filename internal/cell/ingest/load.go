@@ -46,6 +46,8 @@ type Load struct {
 	RunnableBytes int64
 	// EvaluatedBytes is about the weight that the node has evaluated in the last RefillDuration. Only the sum has it.
 	EvaluatedBytes int64
+	// FreeSpaceBytes is the free space in the ledgers that counts against their limit. Only the sum has it.
+	FreeSpaceBytes int64
 }
 
 func (l Load) getRunnableLimit() int64 { return max(l.EvaluatedBytes, minRunnableLimit) }

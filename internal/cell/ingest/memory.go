@@ -70,6 +70,7 @@ func (i *Ingester) checkMemory(s *share, total Load, limits Limits, fillsGap boo
 		availableBytes -= availableBytes / 10
 	}
 	totalReservedBytes := total.WaitingBytes + total.BacklogBytes + i.pendingGrowthBytes + otherBytes + addedBytes
+	total.LedgerBytes += total.FreeSpaceBytes
 	if total.LedgerBytes+totalReservedBytes > availableBytes {
 		return fmt.Errorf("%w: the ledgers have %s, and their input could add %s, too much for %s",
 			ErrOverloaded, formatBytes(total.LedgerBytes), formatBytes(totalReservedBytes), limits.describeTotalLimit())
@@ -100,14 +101,17 @@ func (s *share) checkPartBitmaps(load ClusterLoad, limits Limits) error {
 	return nil
 }
 
+// ComputeStopBytes returns the size of all ledgers at which they stop, for a Limits.TotalLedgerBytes.
+func ComputeStopBytes(totalLedgerBytes int64) int64 { return totalLedgerBytes / 8 * 9 }
+
 // computeLedgerBudget returns the cluster.Batch.LedgerBudget of a cluster whose unfinished requests can add growthBytes. It lies above the size at which
 // checkMemory refuses the cluster's input, so that a source gets a refusal before its ledger stops.
 func computeLedgerBudget(load, total Load, limits Limits, growthBytes int64) int64 {
-	stopBytes := limits.TotalLedgerBytes / 8 * 9
+	stopBytes := ComputeStopBytes(limits.TotalLedgerBytes)
 	if load.QueuedBytes > limits.getSmallGrowthBytes() {
 		stopBytes = limits.TotalLedgerBytes / 20 * 19 // This leaves half of the last tenth to the other clusters.
 	}
-	freeBytes := stopBytes - total.LedgerBytes - total.WaitingBytes
+	freeBytes := stopBytes - total.LedgerBytes - total.FreeSpaceBytes - total.WaitingBytes
 	if load.LongQueueCount > 0 {
 		// All gaps can fill at the same time.
 		freeBytes = max(freeBytes-(total.QueuedBytes-load.QueuedBytes), freeBytes/total.LongQueueCount)

@@ -117,6 +117,9 @@ func (a *admission) assemble(shared *environment, freshness *freshness, disk *di
 		Platform: shared.Platform, Log: shared.log, Routing: shared.options.Routing, Cell: a, GetCellTime: clock.getTime,
 		CoreCount: shared.options.CoreCount,
 	})
+	if tracker, isTracker := a.options.StateMachines[incident.MachineName].(*incident.Tracker); isTracker {
+		tracker.SetDelayedByteLimit(a.options.getIncidentBytes())
+	}
 	a.heartbeats = ingest.NewHeartbeatQueue(shared.Platform, a.submit)
 }
 
@@ -196,7 +199,7 @@ func (a *admission) GetLimits() ingest.Limits {
 // getExcessIncidentBytes returns the memory that incidents take beyond their own sixteenth of the process's.
 func (a *admission) getExcessIncidentBytes() int64 {
 	if tracker, isTracker := a.options.StateMachines[incident.MachineName].(*incident.Tracker); isTracker {
-		return max(tracker.GetByteCount()-a.options.MemoryLimitBytes/16, 0)
+		return max(tracker.GetByteCount()-a.options.getIncidentBytes(), 0)
 	}
 	return 0
 }

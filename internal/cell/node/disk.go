@@ -10,7 +10,12 @@ import (
 	"github.com/to-harbor/plimsoll/internal/cell/ingest"
 )
 
-const diskPollInterval = 250 * time.Millisecond
+const (
+	diskPollInterval = 250 * time.Millisecond
+	// maxMinorityPause is how long the backlogs of alerts wait for a minority of the disks. That is enough for the checkpoints
+	// that free them, and a disk that something else has filled stops no cluster for good.
+	maxMinorityPause = 2 * time.Minute
+)
 
 // diskMonitor compares the free space of the data directory with the reserve.
 type diskMonitor struct {
@@ -21,6 +26,8 @@ type diskMonitor struct {
 	status     api.DiskStatus // zero until the first measurement
 	isPolling  bool
 	nextPollAt time.Duration
+	// lastSpaceAt is when no disk of the cell was near its reserve.
+	lastSpaceAt time.Duration
 }
 
 func (m *diskMonitor) runTick() {
@@ -83,8 +90,19 @@ func (m *diskMonitor) getMajorityLevel() ingest.DiskLevel {
 
 // isCellNearReserve is to isNearReserve what getCellLevel is to getLocalLevel.
 func (m *diskMonitor) isCellNearReserve() bool {
-	return m.isNearReserve() || m.isInEveryMajority(false, func(peer *report) bool { return peer.IsDiskNearReserve })
+	return m.isNearReserve() || m.isInEveryMajority(false, hasDiskNearReserve)
 }
+
+// checkBacklogPause reports whether the backlogs of alerts must wait for disk space. It must be called at every tick.
+func (m *diskMonitor) checkBacklogPause() bool {
+	if !m.isNearReserve() && m.peers.countPeers(hasDiskNearReserve) == 0 {
+		m.lastSpaceAt = m.Clock.Elapsed()
+		return false
+	}
+	return m.isCellNearReserve() || m.Clock.Elapsed()-m.lastSpaceAt < maxMinorityPause
+}
+
+func hasDiskNearReserve(peer *report) bool { return peer.IsDiskNearReserve }
 
 // isInEveryMajority reports whether any member matches, and the reachable members that do not are no majority.
 func (m *diskMonitor) isInEveryMajority(matchesLocally bool, matches func(*report) bool) bool {

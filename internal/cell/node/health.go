@@ -81,7 +81,7 @@ func (n *Node) listWarnings(replication replica.Status) (warnings []string) {
 	}
 	warnIf(len(replication.ImpairedPeers) > 0, "the links to %q are slow or drop large packets", replication.ImpairedPeers)
 	warnIf(replication.IsDiskSlow, "the disk is slow")
-	warnIf(n.disk.isNearReserve(), "the disk is nearly full: %d MiB are free, and actions are refused below %d MiB",
+	warnIf(n.disk.isNearReserve(), "the disk is nearly full: %d MiB are free, backlogs of alerts wait, and actions are refused below %d MiB",
 		n.disk.status.AvailableBytes>>20, n.disk.status.ReserveBytes>>20)
 	warnIf(n.checkpointer.lastFailure != nil, "a checkpoint cannot be written: %v", n.checkpointer.lastFailure)
 	warnIf(n.loader.isMigrating(), "the data of release 0.1.0 is being migrated")
@@ -90,6 +90,7 @@ func (n *Node) listWarnings(replication replica.Status) (warnings []string) {
 	warnIf(n.loader.isHistoryUnavailable(), "older verdicts or alerts are missing: no reachable peer has them, or the disk is nearly full")
 	warnIf(n.hasMismatched, "this node has computed a result that differed from the published result")
 	warnIf(n.admission.getRecentRefusal() != nil, "requests are being refused: %v", n.admission.getRecentRefusal())
+	warnings = append(warnings, n.listMemoryWarnings()...)
 	warnings = append(warnings, n.clock.listWarnings()...)
 	warnings = append(warnings, n.reconciliation.listWarnings()...)
 	return warnings

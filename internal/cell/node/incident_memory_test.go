@@ -50,7 +50,7 @@ func TestIncidentsCountAgainstTheMemoryLimit(t *testing.T) {
 	c.sendHeartbeats(version, testCluster)
 }
 
-func TestOpenBugIncidentsBehindGapsExceedTheMemoryLimit(t *testing.T) {
+func TestIncidentsBehindGapsAreReducedToTheirMemory(t *testing.T) {
 	const memoryLimitBytes = 8 << 20
 	tracker := incident.NewTracker()
 	c := startCell(t, 1, func(options *Options) {
@@ -68,8 +68,12 @@ func TestOpenBugIncidentsBehindGapsExceedTheMemoryLimit(t *testing.T) {
 	require.NoError(t, c.submitActions("n1", missing...))
 	for range 20 {
 		c.RunFor(100 * time.Millisecond)
-		tracker.UpdateByteCount()
+		// No cluster is current.
+		if payload := tracker.NewReviewCommand(incident.Review{CheckedAt: c.nodes["n1"].GetCellTime()}); payload != nil {
+			require.NoError(t, c.runRequest(func(done func(error)) { c.nodes["n1"].ProposeAsync(incident.MachineName, payload, done) }))
+		}
 	}
-	require.Greater(t, tracker.GetByteCount(), int64(memoryLimitBytes), "the bug is fixed: remove its known issue")
-	t.Skipf("expected failure: incidents take %d bytes of %d", tracker.GetByteCount(), memoryLimitBytes)
+	tracker.UpdateByteCount()
+	require.Len(t, c.readAlerts("n1"), 64*100)
+	require.LessOrEqual(t, tracker.GetByteCount(), int64(memoryLimitBytes/16))
 }

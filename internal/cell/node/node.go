@@ -170,6 +170,7 @@ func (n *Node) buildPipelineOptions() pipeline.Options {
 		Platform: n.Platform, Workers: n.workers, Log: n.log, Routing: n.options.Routing, Cluster: clusterOptions,
 		StateMachines: n.options.StateMachines, InitialMachines: pipeline.FreezeMachines(n.options.StateMachines)(),
 		FeatureVersion: n.options.FeatureVersion, MaxQueuedBytes: n.options.MaxQueuedBytes, MaxPinnedBytes: n.options.getMaxPinnedBytes(),
+		MemoryLimitBytes: n.options.MemoryLimitBytes, TotalLedgerBytes: n.options.getTotalLedgerBytes(),
 		ManyClusterCount: n.options.ManyClusterCount, GetCellTime: n.clock.getTime, Notify: n.handleOutput,
 		// No alert may be raised between a data loss and its record, which starts the feed's next generation.
 		IsCellTimeKnown: func() bool { return n.clock.isKnown() && n.reconciliation.isFinished() },
@@ -203,6 +204,7 @@ func (n *Node) runTick() {
 	n.freshness.update()
 	sent := n.buildReport()
 	if n.pipeline != nil {
+		n.pipeline.SetDiskLow(n.disk.checkBacklogPause())
 		n.pipeline.RunTick()
 		sent.Votes = n.pipeline.Arbitrate(n.peers.listVotes(), n.peers.countQuorumMembers())
 		sent.Steps = n.confirmations.takeReport()

@@ -125,6 +125,8 @@ func (o *Options) applyDefaults() {
 
 func (o *Options) getTotalLedgerBytes() int64 { return o.MemoryLimitBytes / 2 }
 
+func (o *Options) getIncidentBytes() int64 { return o.MemoryLimitBytes / 16 }
+
 // getMaxPinnedBytes returns 0 if Cluster.SpillBytes is set, which is then the whole bound.
 func (o *Options) getMaxPinnedBytes() int64 {
 	if o.Cluster.SpillBytes != 0 {

@@ -47,8 +47,10 @@ type Options struct {
 	// ManyClusterCount is the number of clusters from which entries are split on a worker, and small clusters share tasks.
 	// 0 selects the default.
 	ManyClusterCount int
-	// MaxPinnedBytes is what the clusters share for actions that wait in memory, besides Cluster.SpillBytes for each.
+	// MaxPinnedBytes is what the clusters share for actions that wait in memory. If it is 0, each has Cluster.SpillBytes.
 	MaxPinnedBytes int64
+	// MemoryLimitBytes sizes the pools for the output of steps. TotalLedgerBytes is that of ingest.Limits. 0 sets no bound.
+	MemoryLimitBytes, TotalLedgerBytes int64
 	// GetCellTime returns the wall time for a control entry.
 	GetCellTime func() time.Time
 	// IsCellTimeKnown is false while GetCellTime could be one node's wrong clock. No result is due until it is true.
@@ -74,6 +76,8 @@ type Pipeline struct {
 	proposer  proposer
 	scheduler taskScheduler
 	grouper   taskGrouper
+	pools     [poolCount]outputPool
+	memory    ledgerMemory
 	// evaluated measures the input of all clusters.
 	evaluated throughputMeter
 	gapTimer  control.GapTimer
@@ -148,6 +152,8 @@ func (p *Pipeline) RunTick() {
 	for _, d := range p.dispatchers {
 		d.runTick()
 	}
+	p.scheduleGrowingRunners()
+	p.scheduleWaitingRunners()
 }
 
 // AdvanceGapTimer counts elapsed against each open gap, and returns those that have reached timeout.
@@ -175,6 +181,10 @@ func (p *Pipeline) GetAppliedIndex() uint64 { return p.control.appliedIndex }
 func (p *Pipeline) GetLoad() ingest.Load {
 	load := p.load
 	load.EvaluatedBytes = p.evaluated.measure(p.getElapsed())
+	load.FreeSpaceBytes = p.measureFreeSpace()
+	for index := range p.pools {
+		load.RunnableBytes -= p.pools[index].getBlockedBytes()
+	}
 	return load
 }
 

@@ -98,7 +98,7 @@ func (r *runner) listUnproposedSteps() []localStep {
 // getDueTime returns when the runner should propose, and whether someone waits for that.
 func (r *runner) getDueTime(isLeader bool) (dueAt time.Duration, isUrgent bool) {
 	steps := r.listUnproposedSteps()
-	if len(steps) == 0 {
+	if len(steps) == 0 || r.awaitsDisk() {
 		return notDue, false
 	}
 	interval := r.pipeline.proposer.getResultInterval()
@@ -134,6 +134,8 @@ type proposer struct {
 	// isEncoding is set while a worker has the last element of open.
 	isEncoding bool
 	window     stormWindow
+	// isDiskLow is the last argument of SetDiskLow.
+	isDiskLow bool
 }
 
 // proposal is an entry that this node has proposed.

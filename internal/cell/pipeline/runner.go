@@ -58,7 +58,7 @@ type runner struct {
 	visits     []visit
 	wasVisited bool
 
-	isDetached, isReading, isBusy, isChanged bool
+	isDetached, isReading, isBusy, isChanged, awaitsGrowth bool
 
 	// visibleIndex is the index of the last result that the publisher has applied.
 	visibleIndex uint64
@@ -74,6 +74,7 @@ type runner struct {
 
 	verification
 	proposalState
+	poolState
 	buffers runnerBuffers
 }
 
@@ -98,18 +99,22 @@ func newRunner(p *Pipeline, name string) *runner {
 }
 
 type machineSummary struct {
-	position         cluster.Position
-	addedIndex       uint64
-	state            cluster.State
-	waiting          cluster.Waiting
-	pinnedBytes      int64
-	hasWork, isLarge bool
+	position    cluster.Position
+	addedIndex  uint64
+	state       cluster.State
+	waiting     cluster.Waiting
+	pinnedBytes int64
+	// heapBytes is the memory of the ledger, and growthBytes what the configuration of the next step adds to it.
+	heapBytes, growthBytes int64
+	hasWork, isLarge       bool
 }
 
 func summarizeMachine(machine *cluster.Cluster) machineSummary {
+	growthBytes := machine.GetAwaitedGrowthBytes()
 	return machineSummary{
+		heapBytes: machine.MeasureLedgerHeap(), growthBytes: growthBytes,
 		position: machine.Position(), addedIndex: machine.AddedIndex(), state: machine.State(), waiting: machine.MeasureWaiting(),
-		hasWork: machine.HasWork(), isLarge: machine.HasWork() && machine.IsNextStepLarge(), pinnedBytes: int64(machine.MeasurePinnedBytes()),
+		hasWork: machine.HasWork(), isLarge: growthBytes > 0 || machine.HasWork() && machine.IsNextStepLarge(), pinnedBytes: int64(machine.MeasurePinnedBytes()),
 	}
 }
 
@@ -235,12 +240,11 @@ func (r *runner) schedule() {
 		return
 	}
 	isBlocked := r.isBlocked()
-	hasWork := !isBlocked && (r.summary.hasWork || len(r.queue) > 0)
-	switch {
-	case len(r.visits) > 0 && (!hasWork || !r.wasVisited):
-		r.startVisit()
-	case hasWork:
+	if !isBlocked && (r.summary.hasWork || len(r.queue) > 0) && (len(r.visits) == 0 || r.wasVisited) {
 		r.startSteps()
+	}
+	if !r.isBusy && len(r.visits) > 0 {
+		r.startVisit()
 	}
 	if r.isDetached && !isBlocked && !r.isReading && r.waitingBytes == 0 {
 		r.readDetached()
@@ -249,11 +253,19 @@ func (r *runner) schedule() {
 
 func (r *runner) startSteps() {
 	p := r.pipeline
+	pool, reservedBytes := r.selectPool()
+	if !r.admitGrowth() || !pool.admitRunner(r) {
+		return
+	}
 	task := r.newStepTask()
 	if !p.scheduler.admitTask(r, task) {
 		p.recycleTask(task)
 		return
 	}
+	r.leavePoolQueue()
+	r.hasPoolTurn = false
+	r.reserveOutput(pool, reservedBytes)
+	p.memory.growthBytes += task.resources.GrowthBytes
 	r.takeInputs(task)
 	task.worker = p.options.Workers.Step
 	if r.summary.isLarge {
@@ -281,11 +293,14 @@ func (t *stepTask) complete(err error) {
 		p.scheduler.releaseTask(t, p.options.Workers.CoreCount)
 	}
 	p.recycleTask(t)
+	p.scheduleWaitingRunners()
 }
 
 func (r *runner) finishSteps(task *stepTask, err error) {
 	r.queue = slices.Delete(r.queue, 0, r.takenCount)
 	r.takenCount = 0
+	r.pipeline.memory.growthBytes -= task.resources.GrowthBytes
+	r.reserveOutput(nil, 0)
 	if !r.finishTask(err) {
 		return
 	}
@@ -367,6 +382,9 @@ func (r *runner) updateLoad() {
 		load.RunnableBytes = min(r.unevaluated.weight, ingest.MaxRunnableBytes)
 	}
 	load.SetQueuedBytes(r.summary.waiting.QueuedBytes)
+	if r.awaitedPool != nil {
+		r.awaitedPool.runnableBytes += load.RunnableBytes - r.load.RunnableBytes
+	}
 	r.pipeline.load.Replace(r.load, load)
 	r.load = load
 }

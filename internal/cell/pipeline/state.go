@@ -70,6 +70,9 @@ func Open(initial Initial, options Options) (*Pipeline, error) {
 	}
 	p.proposer = proposer{pipeline: p, timerAt: notDue}
 	p.grouper.pipeline = p
+	for index, divisor := range poolDivisors {
+		p.pools[index].limitBytes = options.MemoryLimitBytes/divisor + 1
+	}
 	p.publisher.applyConfig(saved.State.Config, saved.State.Time)
 	p.restoreRunners(initial)
 	p.isNotified = false

@@ -35,9 +35,9 @@ type stepTask struct {
 	worker     platform.Worker
 	machine    *cluster.Cluster
 	// upcoming follows inputs in the runner's queue. It is empty unless isPipelined. The task sets its decoded inputs.
-	inputs, upcoming                      []clusterInput
-	resources                             cluster.Resources
-	isPipelined, isHeavy, allowsLargeStep bool
+	inputs, upcoming                                   []clusterInput
+	resources                                          cluster.Resources
+	isPipelined, isHeavy, allowsLargeStep, isMemoryLow bool
 
 	// results is used only while the task runs, and then becomes steps.
 	results []cluster.Result
@@ -84,13 +84,27 @@ func (r *runner) newStepTask() *stepTask {
 	// would end it alone.
 	hasIdleCores := int64(p.taskCount) < coreCount/2
 	isDominant := r.unevaluated.weight*coreCount >= p.load.BacklogBytes
-	unusedBytes := p.options.MaxPinnedBytes - (p.pinnedBytes - r.summary.pinnedBytes)
 	task := p.takeIdleTask()
 	task.runner, task.machine = r, r.machine
 	task.allowsLargeStep, task.isPipelined = r.summary.isLarge, isBehind && (hasIdleCores || isDominant)
-	task.resources = cluster.Resources{IsParallel: isBehind && hasIdleCores, ExtraSpillBytes: int(max(unusedBytes/2, 0))}
+	task.resources = cluster.Resources{
+		IsParallel: isBehind && hasIdleCores, SpillBytes: r.computeSpillBytes(),
+		IsGrowthLimited: p.options.TotalLedgerBytes > 0, GrowthBytes: r.summary.growthBytes,
+	}
+	task.isMemoryLow = p.isMemoryLow()
 	task.isHeavy = !task.allowsLargeStep && r.unevaluated.weight >= minHeavyBytes
 	return task
+}
+
+// computeSpillBytes returns an equal share of MaxPinnedBytes, and half of what the other clusters have left of it. So all
+// together stay below twice that limit, but for the input of the running tasks.
+func (r *runner) computeSpillBytes() int {
+	p := r.pipeline
+	if p.options.MaxPinnedBytes == 0 {
+		return 0
+	}
+	unusedBytes := max(p.options.MaxPinnedBytes-(p.pinnedBytes-r.summary.pinnedBytes), 0)
+	return int(min(p.options.MaxPinnedBytes/int64(len(p.runners))+1, cluster.DefaultSpillBytes) + unusedBytes/2)
 }
 
 // takeInputs gives task the leading inputs of the runner's queue.
@@ -126,9 +140,10 @@ func (r *runner) keepDecodedInputs(task *stepTask) {
 	}
 }
 
-// setSummary keeps Pipeline.pinnedBytes up to date.
+// setSummary keeps the sums of the pipeline up to date.
 func (r *runner) setSummary(summary machineSummary) {
 	r.pipeline.pinnedBytes += summary.pinnedBytes - r.summary.pinnedBytes
+	r.pipeline.memory.heapBytes += summary.heapBytes - r.summary.heapBytes
 	r.summary = summary
 }
 
@@ -203,6 +218,9 @@ func (t *stepTask) runSteps() (err error) {
 		if isIdle {
 			err = t.continueSteps(&remainingBytes)
 		}
+	}
+	if err == nil {
+		err = t.machine.CompactLedger(t.isMemoryLow)
 	}
 	if err == nil {
 		t.summary = summarizeMachine(t.machine)

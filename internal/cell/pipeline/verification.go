@@ -107,6 +107,7 @@ func (r *runner) addSteps(added []localStep, now time.Duration) {
 		r.observeUrgency(&step)
 	}
 	r.verifySteps()
+	r.reserveOutput(nil, r.reservedBytes)
 	r.pipeline.proposer.addRunner(r)
 }
 
@@ -127,6 +128,7 @@ func (r *runner) dropSteps(count int) {
 		r.outputBytes -= r.steps[index].byteCount
 		r.pipeline.outputBytes -= r.steps[index].byteCount
 	}
+	r.reserveOutput(nil, r.reservedBytes)
 	clear(r.steps[:count])
 	r.steps = r.steps[count:]
 	if len(r.steps) == 0 {
@@ -142,6 +144,7 @@ func (r *runner) observeAccepted(position cluster.Position, now time.Duration) {
 	r.verifySteps()
 	r.pipeline.proposer.addRunner(r)
 	r.schedule()
+	r.pipeline.scheduleWaitingRunners()
 }
 
 // observeDispute takes the position that replaces the published one of the same step.

@@ -71,6 +71,9 @@ func (s *Server) putConfig(w http.ResponseWriter, r *http.Request) error {
 	if err := s.options.Ownership.CheckFlags(); err != nil {
 		return err
 	}
+	if err := s.node.CheckConfigGrowth(r.Context(), settings); err != nil {
+		return err
+	}
 	if !allowsDeletion {
 		if err := s.mover.CheckRetention(r.Context(), settings.Retention); err != nil {
 			return err

@@ -42,6 +42,7 @@ const (
 type Node interface {
 	Operations
 	CheckOverload() error
+	CheckConfigGrowth(ctx context.Context, settings *config.Config) error
 	IsSaturated() bool
 	OpenBody(key ingest.BodyKey) *ingest.OpenBody
 	Submit(ctx context.Context, request *ingest.Request) error

@@ -190,7 +190,7 @@ func (c *Chain) takeLinkedActions(step *Step) error {
 	if !step.IsPaused && len(state.Assemblies) == 0 {
 		c.takePlainActions(step)
 	}
-	for !step.IsPaused && step.hasBudget() && !state.Waiting.isEmpty() {
+	for !step.IsPaused && step.hasBudget() && state.Waiting.mayBeLinked(state.End) {
 		head, err := state.Waiting.peek()
 		if err != nil || !isLinked(head.prevVersion, head.version, state.End) || c.hasAssemblyUpTo(head.version-1) {
 			return err

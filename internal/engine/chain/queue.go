@@ -137,6 +137,15 @@ func (q *queue) peekVersion() int64 {
 	return 0
 }
 
+// mayBeLinked is false if the queue is empty, or if the description of its spilled head shows that this does not follow end.
+// So a chain that waits at a gap loads no block.
+func (q *queue) mayBeLinked(end int64) bool {
+	if q.isHeadSpilled() {
+		return q.Blocks[0].MinPrev <= end || q.Blocks[0].First-1 == end
+	}
+	return !q.isEmpty()
+}
+
 // peek returns the first entry of a queue that is not empty.
 func (q *queue) peek() (entry, error) {
 	if !q.isHeadSpilled() {

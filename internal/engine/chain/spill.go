@@ -19,6 +19,8 @@ const (
 	defaultMergeBytes = 4 << 20
 	// maxLoadedBytes bounds the blocks that stay decoded while runs that overlap are drained.
 	maxLoadedBytes = 32 << 20
+	// decodedSizeFactor is about the memory of a decoded block, relative to its uncompressed size.
+	decodedSizeFactor = 4
 )
 
 // Spill moves the waiting actions to the key-value store, so that the chain refers to no added action.
@@ -26,6 +28,12 @@ func (c *Chain) Spill() error { return c.state.Waiting.spill(c.mergeBytes) }
 
 // CountUnspilled returns the number of waiting actions in memory.
 func (c *Chain) CountUnspilled() int { return len(c.state.Waiting.recent) }
+
+// MeasureLoadedBytes returns about the memory of the spilled blocks that are decoded.
+func (c *Chain) MeasureLoadedBytes() int { return decodedSizeFactor * c.state.Waiting.loadedBytes }
+
+// UnloadBlocks frees that memory.
+func (c *Chain) UnloadBlocks() { c.state.Waiting.unloadBlocks() }
 
 // EstimateQueueGrowth returns the most that the waiting actions without parts can add to a ledger.
 func (c *Chain) EstimateQueueGrowth() int64 { return max(0, c.state.Waiting.LedgerBytes) }
@@ -130,16 +138,19 @@ func (q *queue) loadBlock(spilled *block) error {
 		return err
 	}
 	if q.loadedBytes+size > maxLoadedBytes {
-		for index := range q.Blocks {
-			q.Blocks[index].entries = nil
-			q.Blocks[index].loadedBytes = 0
-		}
-		q.loadedBytes = 0
+		q.unloadBlocks()
 	}
 	spilled.entries = seekEntries(newEntries(actions), spilled.First)
 	spilled.loadedBytes = size
 	q.loadedBytes += size
 	return nil
+}
+
+func (q *queue) unloadBlocks() {
+	for index := 0; q.loadedBytes > 0 && index < len(q.Blocks); index++ {
+		q.loadedBytes -= q.Blocks[index].loadedBytes
+		q.Blocks[index].entries, q.Blocks[index].loadedBytes = nil, 0
+	}
 }
 
 // readActions returns the action block under key, and its uncompressed size.

@@ -26,7 +26,9 @@ const (
 	defaultStepActionCount = 16384
 	defaultStepBytes       = 1 << 20
 	defaultMinDigestCount  = 1 << 20
-	defaultSpillBytes      = 4 << 20
+
+	// DefaultSpillBytes is the default of Options.SpillBytes.
+	DefaultSpillBytes = 4 << 20
 )
 
 // ErrNoLedger reports a cluster that has evaluated nothing yet, or whose ledger was discarded after a panic.
@@ -59,7 +61,7 @@ func (o Options) withDefaults() Options {
 	o.Logger = cmp.Or(o.Logger, slog.Default())
 	o.StepActionCount = cmp.Or(o.StepActionCount, defaultStepActionCount)
 	o.StepBytes = cmp.Or(o.StepBytes, defaultStepBytes)
-	o.SpillBytes = cmp.Or(o.SpillBytes, defaultSpillBytes)
+	o.SpillBytes = cmp.Or(o.SpillBytes, DefaultSpillBytes)
 	o.MinDigestCount = cmp.Or(o.MinDigestCount, defaultMinDigestCount)
 	if o.ApplyWork == nil {
 		o.ApplyWork = (*Work).ApplyTo
@@ -85,6 +87,7 @@ type Cluster struct {
 	digestInput    digestInput
 	hasLateArrival bool
 	resources      Resources
+	compacted      ledgerSize
 	isInputEnded   bool
 	// isLoaded says that the cluster comes from a file or a transfer, so this node may have a durable file of it.
 	isLoaded bool
@@ -139,6 +142,9 @@ type contents struct {
 type indexedInput struct {
 	index uint64
 	*DecodedInput
+	// growthBytes is what the input's configuration adds to the ledger, once isMeasured is set.
+	growthBytes int64
+	isMeasured  bool
 }
 
 // New returns the empty cluster name, which has no epoch suffix. configure is that of its log, and may be nil.
@@ -172,16 +178,19 @@ func (c *Cluster) IsLive() bool { return len(c.epochs) > 0 && !c.state.Ownership
 func (c *Cluster) AddInput(index uint64, input *DecodedInput) {
 	if index > c.state.AddedIndex {
 		c.state.AddedIndex = index
-		c.queue = append(c.queue, indexedInput{index, input})
+		c.queue = append(c.queue, indexedInput{index: index, DecodedInput: input})
 	}
 }
 
-// Resources is what the next steps may use beyond one core and Options.SpillBytes. It changes no result.
+// Resources is what the next steps may use. It changes no result.
 type Resources struct {
 	// IsParallel lets the ledger's shards run in parallel in smaller steps.
 	IsParallel bool
-	// ExtraSpillBytes keeps more waiting actions in memory. Under a high load, reordering alone makes many wait.
-	ExtraSpillBytes int
+	// SpillBytes, unless it is 0, replaces Options.SpillBytes.
+	SpillBytes int
+	// If IsGrowthLimited is set, no step starts whose configuration adds more than GrowthBytes to the ledger.
+	IsGrowthLimited bool
+	GrowthBytes     int64
 }
 
 // SetResources applies until the next call.
@@ -191,6 +200,9 @@ func (c *Cluster) SetResources(resources Resources) { c.resources = resources }
 func (c *Cluster) MeasurePinnedBytes() (byteCount int) {
 	for _, e := range c.epochs {
 		byteCount += e.pinned.byteCount
+		if e.chain != nil {
+			byteCount += e.chain.MeasureLoadedBytes()
+		}
 	}
 	return byteCount
 }
@@ -208,7 +220,7 @@ func (c *Cluster) IsNextStepLarge() bool {
 	return len(c.queue) > 0 && c.queue[0].Lifecycle != nil && c.queue[0].Lifecycle.Kind == Adopt
 }
 
-// RunSteps returns one Result for each step that it runs. It runs at least one if there is work, and stops once their
+// RunSteps returns one Result for each step that it runs. It runs at least one if there is work that Resources allows, and stops once their
 // input and output reach maxBytes, or before a large step if the first was not large. The results are valid even with
 // an error. After an error the cluster must be loaded again.
 func (c *Cluster) RunSteps(maxBytes int) ([]Result, error) { return c.AppendSteps(nil, maxBytes) }
@@ -217,6 +229,9 @@ func (c *Cluster) RunSteps(maxBytes int) ([]Result, error) { return c.AppendStep
 func (c *Cluster) AppendSteps(results []Result, maxBytes int) (_ []Result, err error) {
 	allowsLargeSteps, initialCount := c.IsNextStepLarge(), len(results)
 	for c.HasWork() && (len(results) == initialCount || maxBytes > 0 && (allowsLargeSteps || !c.IsNextStepLarge())) {
+		if c.exceedsGrowthLimit() {
+			break
+		}
 		if c.isDraining() {
 			maxBytes -= c.options.StepActionCount * decodedActionBytes
 		} else {

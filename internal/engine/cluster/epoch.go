@@ -1,6 +1,7 @@
 package cluster
 
 import (
+	"cmp"
 	"slices"
 	"strings"
 
@@ -135,7 +136,11 @@ func (c *Cluster) advanceChain(e *epoch, decided *EpochOutcome, isDeferred bool)
 	}
 	e.chain.ReleaseOutput()
 	e.pinned.releaseThrough(e.chain.Passed())
-	if e.chain.CountUnspilled() == 0 || e.pinned.byteCount > c.options.SpillBytes+c.resources.ExtraSpillBytes && (isDeferred || !e.IsDraining) {
+	spillBytes := cmp.Or(c.resources.SpillBytes, c.options.SpillBytes)
+	if e.pinned.byteCount+e.chain.MeasureLoadedBytes() > spillBytes {
+		e.chain.UnloadBlocks()
+	}
+	if e.chain.CountUnspilled() == 0 || e.pinned.byteCount > spillBytes && (isDeferred || !e.IsDraining) {
 		if err := e.chain.Spill(); err != nil {
 			return err
 		}

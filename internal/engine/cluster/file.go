@@ -249,17 +249,20 @@ func (c *Cluster) readState(reader codec.StreamReader, stored *storedState) erro
 		if err != nil {
 			return err
 		}
-		c.queue = append(c.queue, indexedInput{index, input})
+		c.queue = append(c.queue, indexedInput{index: index, DecodedInput: input})
 	}
 	if !stored.HasLedger {
 		return nil
 	}
-	return reader.ReadChunks(func(encoded io.Reader) (err error) {
-		if c.ledger, err = ledger.Load(encoded, c.LedgerEpoch, c.options.Ledger); err == nil {
-			c.LedgerConfigure.ApplyTo(c.ledger)
-		}
-		return err
-	})
+	return reader.ReadChunks(c.loadLedger)
+}
+
+func (c *Cluster) loadLedger(encoded io.Reader) (err error) {
+	if c.ledger, err = ledger.Load(encoded, c.LedgerEpoch, c.options.Ledger); err == nil {
+		c.LedgerConfigure.ApplyTo(c.ledger)
+		c.compacted = c.measureLedger()
+	}
+	return err
 }
 
 func readPendingInput(reader codec.StreamReader) (*DecodedInput, error) {

@@ -64,8 +64,8 @@ func (o *EpochOutcome) removeThrough(version int64) EpochOutcome {
 	getItself := func(version int64) int64 { return version }
 	head.Evaluated = removePrefix(&o.Evaluated, version, getItself)
 	head.Unchecked = removePrefix(&o.Unchecked, version, getItself)
-	head.Alerts = removePrefix(&o.Alerts, version, func(alert api.Alert) int64 { return alert.Version })
-	head.Activations = removePrefix(&o.Activations, version, func(activation ledger.Activation) int64 { return activation.Version })
+	head.Alerts = movePrefix(&o.Alerts, version, func(alert api.Alert) int64 { return alert.Version })
+	head.Activations = movePrefix(&o.Activations, version, func(activation ledger.Activation) int64 { return activation.Version })
 	head.Cleared = removePrefix(&o.Cleared, version, func(cleared ledger.Cleared) int64 { return cleared.Version })
 	head.LostWindows = removePrefix(&o.LostWindows, version, func(window api.VersionRange) int64 { return window.From })
 	head.Faults = removePrefix(&o.Faults, version, func(fault api.SourceFault) int64 { return fault.Version })
@@ -85,4 +85,11 @@ func removePrefix[T any](list *[]T, version int64, getVersion func(T) int64) []T
 	prefix := (*list)[:count:count]
 	*list = (*list)[count:]
 	return prefix
+}
+
+// movePrefix is removePrefix into a new array. So a published step frees its elements, while later ones wait.
+func movePrefix[T any](list *[]T, version int64, getVersion func(T) int64) []T {
+	prefix := removePrefix(list, version, getVersion)
+	defer clear(prefix)
+	return slices.Clone(prefix)
 }

@@ -92,7 +92,7 @@ func (l *Ledger) rescan(purpose batch.Purpose, output *Output) {
 		work.tenants[0].Rebuild()
 		work.owners[0].Rebuild()
 		if l.ownRules != nil {
-			l.ownRules.EvaluateAll(&work.router.Reporter)
+			l.rebuildOwnRules(output)
 		}
 		l.needsRebuild = false
 	} else {

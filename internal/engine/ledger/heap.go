@@ -24,8 +24,14 @@ func (l *Ledger) Close() {
 	}
 }
 
+// MeasureHeap returns the memory that the ledger has outside the Go heap, with its free space.
+func (l *Ledger) MeasureHeap() int64 { return l.context.Heap.CountBytes() }
+
+// HasViews reports whether a Frozen may still be read.
+func (l *Ledger) HasViews() bool { return l.context.Heap.CountHolders() > 1 }
+
 func (l *Ledger) checkViews() {
-	l.context.HasViews = l.context.HasViews && l.context.Heap.CountHolders() > 1
+	l.context.HasViews = l.context.HasViews && l.HasViews()
 }
 
 func (l *Ledger) reclaimHeap() {

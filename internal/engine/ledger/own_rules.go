@@ -1,11 +1,16 @@
 package ledger
 
 import (
+	"runtime"
 	"slices"
 
+	"github.com/to-harbor/plimsoll/internal/base/offheap"
 	"github.com/to-harbor/plimsoll/internal/config"
+	"github.com/to-harbor/plimsoll/internal/engine/ledger/batch"
 	"github.com/to-harbor/plimsoll/internal/engine/ledger/ownrules"
+	"github.com/to-harbor/plimsoll/internal/engine/ledger/report"
 	"github.com/to-harbor/plimsoll/internal/engine/ledger/router"
+	"github.com/to-harbor/plimsoll/internal/engine/ledger/settings"
 	"github.com/to-harbor/plimsoll/internal/engine/rules"
 )
 
@@ -24,6 +29,32 @@ func (l *Ledger) configureOwnRules() (isChanged bool) {
 		l.pipeline.router.SetObserver(l.ownRules)
 	}
 	return true
+}
+
+// rebuildOwnRules is their part of a batch.Rebuild. It merges the conditions in portions, since their events are larger than they are.
+func (l *Ledger) rebuildOwnRules(output *Output) {
+	reporter := &report.Reporter{Context: &l.context}
+	mergeEvents := func() { l.tracker.Merge([]*report.Reporter{reporter}, l.getHeader(), output) }
+	l.ownRules.EvaluateAll(reporter, mergeEvents)
+	mergeEvents()
+}
+
+// EstimateConfigureGrowth returns about what Configure would add to CountBytes, through the conditions of the own rules that
+// the ledger lacks. It evaluates those on every subject.
+func (l *Ledger) EstimateConfigureGrowth(evaluation *config.Evaluation, featureVersion int) int64 {
+	if len(evaluation.OwnRules) == 0 {
+		return 0
+	}
+	defer runtime.KeepAlive(l)
+	context := &batch.Context{Heap: offheap.NewHeap(), Purpose: batch.Rebuild}
+	defer context.Heap.Hold()()
+	context.Settings = settings.New(l.cluster, evaluation, featureVersion, &context.Rules)
+	added := slices.DeleteFunc(slices.Clone(context.Settings.ListOwnRules()), func(rule config.OwnRule) bool {
+		return slices.ContainsFunc(l.context.Settings.ListOwnRules(), func(present config.OwnRule) bool {
+			return present.Name == rule.Name && present.GetDefinition() == rule.GetDefinition()
+		})
+	})
+	return ownrules.New(context, l.cluster, added, nil, contents{&l.pipeline}).EstimateConditionBytes()
 }
 
 // ListUsage returns what each tenant holds under the fleet limits, by config.FleetMeasure.GetID.

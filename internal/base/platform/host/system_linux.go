@@ -56,3 +56,12 @@ func configureVolatile(environment *platform.Platform, dataDirectory string) err
 	environment.BootID = strings.TrimSpace(string(bootID))
 	return nil
 }
+
+// readDataLimit returns RLIMIT_DATA, which bounds the private mappings that hold the heap and the ledgers.
+func readDataLimit() uint64 {
+	var limit unix.Rlimit
+	if unix.Getrlimit(unix.RLIMIT_DATA, &limit) != nil {
+		return noResourceLimit
+	}
+	return limit.Cur
+}

@@ -18,3 +18,5 @@ func configureVolatile(environment *platform.Platform, _ string) error {
 	environment.VolatilePath = "proof"
 	return nil
 }
+
+func readDataLimit() uint64 { return noResourceLimit }

@@ -242,7 +242,7 @@ func (s *Set) FinishAction(reporter *report.Reporter) {
 	}
 	if s.context.Purpose == batch.Snapshot {
 		s.flush()
-		s.evaluateEverySubject()
+		s.evaluateEverySubject(nil)
 	}
 	if s.wholeChange != nil {
 		s.evaluateWholeChange()
@@ -253,11 +253,11 @@ func (s *Set) FinishAction(reporter *report.Reporter) {
 	s.finishEvaluation()
 }
 
-// EvaluateAll evaluates every subject, in a batch.Rebuild.
-func (s *Set) EvaluateAll(reporter *report.Reporter) {
+// EvaluateAll evaluates every subject, in a batch.Rebuild. It calls mergeEvents whenever reporter is full.
+func (s *Set) EvaluateAll(reporter *report.Reporter, mergeEvents func()) {
 	s.reporter = reporter
 	s.forgetConditions()
-	s.evaluateEverySubject()
+	s.evaluateEverySubject(mergeEvents)
 	s.finishEvaluation()
 }
 
@@ -330,15 +330,19 @@ func (s *Set) evaluateBody(kind rules.ObjectKind, id string, subject *rules.Obje
 // evaluateSubject evaluates an object with all its fields, or nil for one that is gone. isStated reports that the action
 // names it.
 func (s *Set) evaluateSubject(kind rules.ObjectKind, key string, subject *rules.Object, isStated bool) {
-	var candidates uint64
+	s.evaluateCandidates(kind, key, subject, s.findCandidates(kind, key, subject), isStated)
+}
+
+// findCandidates is listCandidates for an object of any kind, or nil.
+func (s *Set) findCandidates(kind rules.ObjectKind, key string, subject *rules.Object) uint64 {
 	switch {
 	case subject == nil:
+		return 0
 	case slices.Contains(placedKinds[:], kind):
-		candidates = s.listCandidates(kind, subject, s.contents.GetPlacement(kind, key, subject.Node))
+		return s.listCandidates(kind, subject, s.contents.GetPlacement(kind, key, subject.Node))
 	default:
-		candidates = math.MaxUint64
+		return math.MaxUint64
 	}
-	s.evaluateCandidates(kind, key, subject, candidates, isStated)
 }
 
 func (s *Set) evaluateCandidates(kind rules.ObjectKind, key string, subject *rules.Object, candidates uint64, isStated bool) {
@@ -370,8 +374,8 @@ func (s *Set) evaluateTouched() {
 	s.hasGarbage = true
 }
 
-// evaluateEverySubject treats each as stated by the current action.
-func (s *Set) evaluateEverySubject() {
+// evaluateEverySubject treats each as stated by the current action. mergeEvents may be nil.
+func (s *Set) evaluateEverySubject(mergeEvents func()) {
 	s.poolsByNode.free()
 	s.namespaceMembers = namespaceIndex{}
 	s.forgetUsage()
@@ -390,6 +394,9 @@ func (s *Set) evaluateEverySubject() {
 		s.contents.VisitAll(kind, func(key, _ string) {
 			if subject := s.readSubject(kind, key); subject != nil {
 				s.evaluateSubject(kind, key, subject, true)
+			}
+			if mergeEvents != nil && s.reporter.IsFull() {
+				mergeEvents()
 			}
 		})
 	}

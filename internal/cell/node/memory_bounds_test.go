@@ -1,0 +1,187 @@
+package node
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/to-harbor/plimsoll/action"
+	"github.com/to-harbor/plimsoll/api"
+	"github.com/to-harbor/plimsoll/internal/cell/pipeline"
+	"github.com/to-harbor/plimsoll/internal/config"
+	"github.com/to-harbor/plimsoll/internal/engine/cluster"
+	"github.com/to-harbor/plimsoll/internal/engine/ledger"
+)
+
+// buildStorm returns alertCount over-commits from version 1 on, each of which is undone at once.
+func buildStorm(name string, alertCount int) []action.Action {
+	bodies := []action.Body{&action.PutNode{Name: "node", Capacity: action.Amounts{{Name: "cpu", Value: 1}}}}
+	for range alertCount {
+		bodies = append(bodies, &action.Bind{Pod: "p", Namespace: "ns", Node: "node", Requests: action.Amounts{{Name: "cpu", Value: 2}}}, &action.Unbind{Pod: "p"})
+	}
+	actions := make([]action.Action, len(bodies))
+	for index, body := range bodies {
+		actions[index] = action.Action{Cluster: name, Version: int64(index + 1), PrevVersion: int64(index), Body: body}
+	}
+	return actions
+}
+
+func (c *testCell) waitUntilChecked(name string, version int64) {
+	c.t.Helper()
+	c.waitUntil(name+" is checked", func() bool { return c.getClusterStatus("n1", name).CheckedVersion == version })
+}
+
+func TestBacklogsOfAlertsAreEvaluatedAsFastAsTheyArePublished(t *testing.T) {
+	const clusterCount, alertCount = 12, 1500
+	var c *testCell
+	evaluatedCount, maxUnpublishedCount := 0, 0
+	c = startCell(t, 1, func(options *Options) {
+		options.MemoryLimitBytes = 32 << 20
+		options.Cluster.ApplyWork = func(work *cluster.Work, target *ledger.Ledger) (ledger.Output, error) {
+			output, err := work.ApplyTo(target)
+			evaluatedCount += len(output.Alerts)
+			maxUnpublishedCount = max(maxUnpublishedCount, evaluatedCount-len(c.readAlerts("n1")))
+			return output, err
+		}
+	})
+	var actions []action.Action
+	for index := range clusterCount {
+		actions = append(actions, buildStorm(fmt.Sprint("cluster", index), alertCount)...)
+	}
+	require.NoError(t, c.submitActions("n1", actions...))
+	for index := range clusterCount {
+		c.waitUntilChecked(fmt.Sprint("cluster", index), 2*alertCount+1)
+	}
+	require.Len(t, c.readAlerts("n1"), clusterCount*alertCount)
+	require.LessOrEqual(t, maxUnpublishedCount, clusterCount/2*alertCount)
+}
+
+func TestBacklogOfAlertsWaitsForDiskSpace(t *testing.T) {
+	const alertCount = 4000
+	c := startCell(t, 1, useDefaults)
+	storm := buildStorm("storm", alertCount)
+	require.NoError(t, c.submitActions("n1", storm[1:]...))
+	c.setAvailableSpace("n1", 1.5)
+	require.NoError(t, c.submitActions("n1", storm[0]))
+	require.NoError(t, c.submitActions("n1", buildStorm("other", 1)...))
+	c.RunFor(5 * time.Second)
+	require.Len(t, c.readAlerts("n1"), 1, "only the other cluster's alert is published")
+	c.setAvailableSpace("n1", 3)
+	c.waitUntilChecked("storm", 2*alertCount+1)
+	require.Len(t, c.readAlerts("n1"), alertCount+1)
+}
+
+func TestBacklogOfAlertsWaitsOnlyBrieflyForAMinorityOfTheDisks(t *testing.T) {
+	const alertCount = 4000
+	c := startCell(t, 3, useDefaults)
+	c.setAvailableSpace("n2", 1.5)
+	require.NoError(t, c.submitActions("n1", buildStorm("storm", alertCount)...))
+	c.RunFor(maxMinorityPause / 2)
+	require.Empty(t, c.readAlerts("n1"))
+	c.RunFor(maxMinorityPause / 2)
+	c.waitUntilChecked("storm", 2*alertCount+1)
+}
+
+func TestGapsOfManyClustersShareTheMemoryOfWaitingActions(t *testing.T) {
+	const clusterCount, actionCount, memoryLimitBytes = 40, 1000, 32 << 20
+	c := startCell(t, 1, func(options *Options) { options.MemoryLimitBytes = memoryLimitBytes })
+	pinnedBytes := 0
+	for index := range clusterCount {
+		name := fmt.Sprint("cluster", index)
+		require.NoError(t, c.submitActions("n1", buildChurn(name, 2, actionCount)...))
+		c.RunFor(100 * time.Millisecond)
+		c.nodes["n1"].pipeline.WithCluster(name, func(visited *cluster.Cluster) error {
+			pinnedBytes += visited.MeasurePinnedBytes()
+			return nil
+		}, func(_ pipeline.ClusterInfo, err error) { require.NoError(t, err) })
+		c.RunFor(10 * time.Millisecond)
+	}
+	require.Positive(t, pinnedBytes)
+	require.LessOrEqual(t, pinnedBytes, memoryLimitBytes/8)
+	last := fmt.Sprint("cluster", clusterCount-1)
+	require.NoError(t, c.submitActions("n1", buildChurn(last, 1, 1)...))
+	c.waitUntilChecked(last, actionCount)
+}
+
+// buildPodRules returns ruleCount own rules with the requirement expression.
+func buildPodRules(ruleCount int, expression string) *config.Config {
+	settings := &config.Config{}
+	settings.Rules = map[api.Rule]config.RuleSetting{}
+	for index := range ruleCount {
+		name := api.Rule(fmt.Sprint("own-rule-", index))
+		settings.OwnRules = append(settings.OwnRules, config.OwnRule{Name: name, Subject: "pod", Require: expression})
+		settings.Rules[name] = config.RuleSetting{Mode: config.ModeRecord}
+	}
+	return settings
+}
+
+const podClusterCount, podsPerCluster = 8, 2000
+
+// startPodCell returns a cell that has room for the findings of 12 rules in some of its clusters.
+func startPodCell(t *testing.T) *testCell {
+	c := startCell(t, 1, func(options *Options) { options.MemoryLimitBytes = 24 << 20 })
+	for index := range podClusterCount {
+		require.NoError(t, c.submitActions("n1", buildBinds(fmt.Sprint("cluster", index), 1, podsPerCluster)...))
+		c.waitUntilChecked(fmt.Sprint("cluster", index), podsPerCluster)
+	}
+	return c
+}
+
+func TestOwnRulesWhoseFindingsDoNotFitAreRefused(t *testing.T) {
+	c := startPodCell(t)
+	check := func(settings *config.Config) error {
+		return c.runRequest(func(done func(error)) { c.nodes["n1"].checkConfigGrowthAsync(settings, done) })
+	}
+	require.NoError(t, check(buildPodRules(12, "pod.name != 'absent'")))
+	require.NoError(t, check(buildPodRules(1, "pod.name == 'absent'")))
+	err := check(buildPodRules(12, "pod.name == 'absent'"))
+	require.ErrorIs(t, err, ErrInvalid)
+	require.ErrorContains(t, err, "of all ledgers")
+	limited := buildPodRules(1, "pod.name == 'absent'")
+	limited.Limits.LedgerBytes = 400 << 10
+	require.ErrorContains(t, check(limited), "limits.ledger_bytes")
+}
+
+func TestCommittedOwnRulesWaitForMemoryAndLoseNothing(t *testing.T) {
+	c := startPodCell(t)
+	require.NoError(t, c.applyConfig("n1", buildPodRules(12, "pod.name == 'absent'"), 1))
+	for index := range podClusterCount {
+		name := fmt.Sprint("cluster", index)
+		require.NoError(t, c.submitActions("n1", action.Action{Cluster: name, Version: podsPerCluster + 1, PrevVersion: podsPerCluster, Body: &action.Unbind{Pod: "absent"}}))
+	}
+	c.RunFor(5 * time.Second)
+	status := c.nodes["n1"].Status()
+	require.LessOrEqual(t, status.Memory.LedgerBytes, status.Memory.LimitBytes/8*9)
+	require.Contains(t, fmt.Sprint(status.Warnings), "the findings of new own rules do not fit")
+
+	require.NoError(t, c.applyConfig("n1", &config.Config{}, 2))
+	c.RunFor(5 * time.Second)
+	for index := range podClusterCount {
+		c.sendHeartbeats(podsPerCluster+1, fmt.Sprint("cluster", index))
+		require.Empty(t, c.getClusterStatus("n1", fmt.Sprint("cluster", index)).LostWindows)
+	}
+	require.Empty(t, c.nodes["n1"].Status().Warnings)
+}
+
+func TestLedgerReturnsTheMemoryOfItsPeak(t *testing.T) {
+	const podCount, keptDivisor = 40_000, 20
+	c := startCell(t, 1, useDefaults)
+	actions := buildBinds(testCluster, 1, podCount)
+	for pod := int64(1); pod <= podCount; pod++ {
+		if version := int64(len(actions)); pod%keptDivisor != 0 {
+			actions = append(actions, action.Action{Cluster: testCluster, Version: version + 1, PrevVersion: version, Body: &action.Unbind{Pod: buildBind(pod).Pod}})
+		}
+	}
+	require.NoError(t, c.submitActions("n1", actions...))
+	c.waitUntilChecked(testCluster, int64(len(actions)))
+	var heapBytes int64
+	require.NoError(t, c.runRequest(func(done func(error)) {
+		c.nodes["n1"].pipeline.WithCluster(testCluster, func(visited *cluster.Cluster) error {
+			heapBytes = visited.MeasureLedgerHeap()
+			return nil
+		}, func(_ pipeline.ClusterInfo, err error) { done(err) })
+	}))
+	require.Less(t, heapBytes, 3*c.nodes["n1"].Status().Memory.LedgerBytes+1<<20)
+}

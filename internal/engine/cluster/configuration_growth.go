@@ -1,0 +1,40 @@
+package cluster
+
+// A configuration reaches every cluster at once, and each own rule can add a condition for every object. No admission
+// precedes that step, so a node reserves its memory before it lets the cluster go on.
+
+// EstimateGrowth returns about what configure would add to the ledger. It visits every subject of the own rules that the
+// ledger lacks.
+func (c *Cluster) EstimateGrowth(configure *Configure) (byteCount int64) {
+	if c.hasCurrentLedger() && !c.state.Ownership.IsFenced && configure.Evaluation != nil {
+		// The step itself meets the same panic, and handles it.
+		_ = c.recoverPanic(c.LedgerEpoch, func() {
+			byteCount = c.ledger.EstimateConfigureGrowth(configure.Evaluation, int(configure.FeatureVersion))
+		})
+	}
+	return byteCount
+}
+
+// exceedsGrowthLimit reports whether the next step, of which there must be one, has to wait for Resources.GrowthBytes.
+func (c *Cluster) exceedsGrowthLimit() bool {
+	if !c.resources.IsGrowthLimited || c.isDraining() || c.queue[0].Configure == nil {
+		return false
+	}
+	next := &c.queue[0]
+	if !next.isMeasured && next.Configure.Supersedes(c.state.Configure) {
+		next.growthBytes, next.isMeasured = c.EstimateGrowth(next.Configure), true
+	}
+	if next.growthBytes > c.resources.GrowthBytes {
+		return true
+	}
+	c.resources.GrowthBytes -= next.growthBytes
+	return false
+}
+
+// GetAwaitedGrowthBytes returns the Resources.GrowthBytes that the next step has been found to need, or 0.
+func (c *Cluster) GetAwaitedGrowthBytes() int64 {
+	if c.isDraining() || len(c.queue) == 0 {
+		return 0
+	}
+	return c.queue[0].growthBytes
+}

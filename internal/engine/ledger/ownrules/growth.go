@@ -1,0 +1,31 @@
+package ownrules
+
+import (
+	"math/bits"
+
+	"github.com/to-harbor/plimsoll/internal/engine/expression"
+)
+
+// The sizes besides the names: of a subject in kindState.conditions, and of each of its conditions in the report.Tracker.
+const (
+	subjectBytes   = 64
+	conditionBytes = 88
+)
+
+// EstimateConditionBytes returns about the size of the conditions that EvaluateAll would find. It stores none, and the set must
+// not be used afterwards.
+func (s *Set) EstimateConditionBytes() (byteCount int64) {
+	for _, kind := range expression.SubjectKinds {
+		if len(s.kinds[kind].rules) == 0 {
+			continue
+		}
+		s.contents.VisitAll(kind, func(key, _ string) {
+			subject := s.readSubject(kind, key)
+			decided := s.computeResult(kind, subject, s.findCandidates(kind, key, subject))
+			if count := bits.OnesCount64(decided.broken | decided.failed); count > 0 {
+				byteCount += int64(subjectBytes + len(key) + count*(conditionBytes+len(key)+len(subject.Tenant)+len(subject.Namespace)))
+			}
+		})
+	}
+	return byteCount
+}
