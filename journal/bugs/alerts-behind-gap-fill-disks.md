@@ -11,7 +11,7 @@
 | Attempt | Outcome after the retention was lowered |
 |---|---|
 | Wait only while every majority has such a disk | The backlog resumed by itself. The node whose checkpoints came last fell to 0 bytes, while the others had room. |
-| Also wait up to 2 minutes for any disk | DISK2 |
+| Also wait up to 2 minutes for any disk | The backlog resumed by itself, and no disk fell below 42 MiB. |
 
 **Tests.** `TestBacklogOfAlertsWaitsForDiskSpace`, `TestBacklogOfAlertsWaitsOnlyBrieflyForAMinorityOfTheDisks`.
 

@@ -593,4 +593,4 @@ Found by a tester (a model), with the reproducers of release 0.1.0.
 
 **Test.** `TestNoInputHasQuadraticCost/OvercommitsAfterARepublish` has this input. It reached its timeout of 60 s only on an overloaded machine.
 
-**Remainder.** While a pool has a held device with an inferred rename, each violation of its counters still visits all their holders.
+**Remainder.** A pool with an inferred rename needed [a further fix](inferred-rename-has-quadratic-cost.md).

@@ -13,8 +13,8 @@
 | Attempt | Peak of the three nodes |
 |---|---|
 | The pools | 2,244 to 2,268 MiB. The parts of a split step shared one array, so 1.3 GB stayed live that counted as published. |
-| Each part has its own array | PEAKS |
+| Each part has its own array | 1,785 to 2,092 MiB, with garbage. The directories that release 0.3.0 had left replay within 1,651 MiB, and lose nothing. |
 
 **Test.** `TestBacklogsOfAlertsAreEvaluatedAsFastAsTheyArePublished`.
 
-**Cost.** POOLCOST
+**Cost.** A few additions for each task. A node with 3 GiB runs at most six tasks of the largest size at once.

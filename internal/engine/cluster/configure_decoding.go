@@ -10,7 +10,7 @@ import (
 	"github.com/to-harbor/plimsoll/internal/config"
 )
 
-// decodedEvaluations has the evaluations in use, by the digest of their JSON. Every cluster's file has a copy of the
+// decodedEvaluations has the evaluations in use, by the digest of their stored form. Every cluster's file has a copy of the
 // configuration, and a decoded copy for each could exceed the node's memory.
 var decodedEvaluations = struct {
 	sync.Mutex
@@ -25,12 +25,13 @@ func (c *Configure) UnmarshalJSON(data []byte) (err error) {
 		Evaluation json.RawMessage `json:"evaluation"`
 	}{fields: (*fields)(c)}
 	if err = json.Unmarshal(data, &decoded); err == nil && decoded.Evaluation != nil {
-		c.Evaluation, err = decodeEvaluation(decoded.Evaluation)
+		c.Evaluation, err = decodeEvaluation(decoded.Evaluation, func(document []byte) ([]byte, error) { return document, nil })
 	}
 	return err
 }
 
-func decodeEvaluation(data []byte) (*config.Evaluation, error) {
+// decodeEvaluation calls readJSON only for data that no evaluation in use came from.
+func decodeEvaluation(data []byte, readJSON func(data []byte) ([]byte, error)) (*config.Evaluation, error) {
 	digest := sha256.Sum256(data)
 	decodedEvaluations.Lock()
 	defer decodedEvaluations.Unlock()
@@ -38,7 +39,11 @@ func decodeEvaluation(data []byte) (*config.Evaluation, error) {
 	if evaluation != nil {
 		return evaluation, nil
 	}
-	if err := json.Unmarshal(data, &evaluation); err != nil {
+	document, err := readJSON(data)
+	if err == nil {
+		err = json.Unmarshal(document, &evaluation)
+	}
+	if err != nil {
 		return nil, err
 	}
 	maps.DeleteFunc(decodedEvaluations.byDigest, func(_ [sha256.Size]byte, cached weak.Pointer[config.Evaluation]) bool { return cached.Value() == nil })

@@ -36,6 +36,10 @@ type storedState struct {
 	Contents  contents      `json:"contents"`
 	Epochs    []storedEpoch `json:"epochs"`
 	HasLedger bool          `json:"has_ledger"`
+	// HasPackedEvaluation says that the next record is the Evaluation of Log.Configure. SharesConfigure says that
+	// Contents.LedgerConfigure is left out, because it is the same.
+	HasPackedEvaluation bool `json:"has_packed_evaluation,omitempty"`
+	SharesConfigure     bool `json:"shares_configure,omitempty"`
 	// PendingIndexes has the log index of each input that is not started.
 	PendingIndexes []uint64 `json:"pending_indexes,omitempty"`
 	// Garbage has the blocks that were still stored for the sake of an earlier file.
@@ -152,7 +156,7 @@ func (f *Frozen) writeRecords(writer codec.StreamWriter) error {
 	if err := writer.WriteJSON(&f.Header); err != nil {
 		return err
 	}
-	if err := writer.WriteJSON(&f.state); err != nil {
+	if err := writeState(writer, f.state); err != nil {
 		return err
 	}
 	if err := f.state.Log.Staged.writeParts(writer); err != nil {
@@ -232,7 +236,7 @@ func readRecords(reader codec.StreamReader, options Options) (*Cluster, *storedS
 }
 
 func (c *Cluster) readState(reader codec.StreamReader, stored *storedState) error {
-	if err := reader.ReadJSON(stored); err != nil {
+	if err := readStoredState(reader, stored); err != nil {
 		return err
 	}
 	if err := stored.Log.Staged.readParts(reader); err != nil {

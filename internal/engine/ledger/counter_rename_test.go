@@ -98,3 +98,37 @@ func TestMovedPartitionNameRenamesNoCounter(t *testing.T) {
 		`"put_pool":{"name":"gpu","counters":{"a/m":80,"b/m":80},"devices":[{"name":"d0","consumes":{"a/m":40}},`+moved+`]}`, formatClaim("c1", "d1"),
 		`"put_pool":{"name":"gpu","counters":{"b/m":80},"devices":[`+moved+`]}`)
 }
+
+// The build tag invariants compares the cached charges of the dropped devices with a scan at each alert.
+func TestAlertIsUncertainOnlyWhileItNeedsTheChargesOfDroppedDevices(t *testing.T) {
+	const heldCount, limit = 40, 45
+	s := newScript(t)
+	formatPool := func(counter string, first int) string {
+		var devices []string
+		for index := first; index < 3*heldCount; index++ {
+			devices = append(devices, fmt.Sprintf(`"name":"d%d","consumes":{%q:1}`, index, counter))
+		}
+		return fmt.Sprintf(`"put_pool":{"name":"gpu","counters":{%q:%d},"devices":%s}`, counter, limit, joinBodies(devices))
+	}
+	s.requireSafe(formatPool("a/m", 0))
+	for index := range heldCount {
+		s.requireSafe(formatClaim(fmt.Sprint("c", index), fmt.Sprint("d", index)))
+	}
+	s.requireSafe(formatPool("b/m", heldCount))
+	firstDropped, ownCount := 0, 0
+	for index := heldCount; index < 3*heldCount; index++ {
+		switch {
+		case index == 2*heldCount:
+			s.applyAction(formatPool("b/m", heldCount-2)) // Two of them are listed again.
+			ownCount += 2
+		case index%10 == 0:
+			s.applyAction(fmt.Sprintf(`"release":{"claim":"c%d"}`, firstDropped))
+			firstDropped++
+		}
+		ownCount++
+		if alert := s.applyAction(formatClaim(fmt.Sprint("c", index), fmt.Sprint("d", index))); index > heldCount+10 {
+			require.Len(t, alert.Evidence, 1, "device %d", index)
+			require.Equal(t, ownCount <= limit, alert.Evidence[0].Uncertainty != nil, "device %d", index)
+		}
+	}
+}

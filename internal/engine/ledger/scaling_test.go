@@ -133,6 +133,15 @@ var scalingCases = map[string]func(size int) scalingCase{
 		}
 		return devices
 	}),
+	"overcommits-after-inferred-rename": func(size int) scalingCase {
+		renamed := newRepublishCase(func(devices []action.Device) []action.Device { return devices[:1] })(size)
+		pool := renamed.measured[0].(*action.PutPool)
+		pool.Counters = action.Amounts{{Name: "b/power", Value: int64(2 * size)}}
+		for index := range pool.Devices {
+			pool.Devices[index].Consumes = action.Amounts{{Name: "b/power", Value: 2}}
+		}
+		return renamed
+	},
 	"counters-with-units": func(size int) scalingCase {
 		before, _ := newCounterPool(size, 1, action.UnitBytes)
 		after, _ := newCounterPool(size, 1, action.UnitCount)

@@ -10,6 +10,7 @@ import (
 	"github.com/to-harbor/plimsoll/internal/engine/ledger/amount"
 	"github.com/to-harbor/plimsoll/internal/engine/ledger/batch"
 	"github.com/to-harbor/plimsoll/internal/engine/ledger/store"
+	"github.com/to-harbor/plimsoll/internal/engine/ledger/uint128"
 	"github.com/to-harbor/plimsoll/internal/engine/rules"
 )
 
@@ -54,6 +55,8 @@ type ranking struct {
 	holders []Holder
 	// tenants has the tenants of all holders, sorted by name, unless the counter is a quota.
 	tenants []tenantCount
+	// inferredUse has the charges of the holders whose inference is not rules.NoRename. It is nil if there has been none.
+	inferredUse *useByInference
 }
 
 type tenantCount struct {
@@ -125,6 +128,7 @@ func (u *Updater) rankHolder(scope Scope, table *Table, index uint32, added Hold
 	if ranked == nil {
 		return
 	}
+	ranked.addInferredCharge(u.Source, scope, added, uint128.Value.Add)
 	count := len(ranked.holders)
 	if count == int(table.rows.Get(index).holderCount) || count > 0 && CompareHolders(added, ranked.holders[count-1]) < 0 {
 		ranked.holders = store.InsertBounded(ranked.holders, added, RankingSize, CompareHolders)
@@ -140,6 +144,7 @@ func (u *Updater) unrankHolder(scope Scope, table *Table, index uint32, removed 
 	if ranked == nil {
 		return
 	}
+	ranked.addInferredCharge(u.Source, scope, removed, uint128.Value.Subtract)
 	if position, found := slices.BinarySearchFunc(ranked.holders, removed, CompareHolders); found {
 		ranked.holders = slices.Delete(ranked.holders, position, position+1)
 	}
@@ -151,6 +156,9 @@ func (u *Updater) unrankHolder(scope Scope, table *Table, index uint32, removed 
 
 // IsRanked reports whether CountTenant has any effect.
 func (t *Table) IsRanked() bool { return t.rankings.Get() != nil }
+
+// DropRankings must follow a change of the inference of a holder.
+func (t *Table) DropRankings(heap *offheap.Heap) { t.rankings.Set(heap, nil) }
 
 // CountTenant records that a holder which charges amounts has gained (1) or lost (-1) one of its tenants.
 func (u *Updater) CountTenant(t *Table, amounts amount.Packed, tenant uint32, delta int32) {
@@ -196,6 +204,7 @@ func findRanking(heap *offheap.Heap, source Source, scope Scope, table *Table, i
 			}
 			holder.Charge = value
 			ranked := scanned.byCounter[charged]
+			ranked.addInferredCharge(source, scope, holder, uint128.Value.Add)
 			ranked.holders = store.InsertBounded(ranked.holders, holder, RankingSize, CompareHolders)
 			tenants = source.AppendTenants(tenants[:0], scope, holder)
 			for _, tenant := range tenants {

@@ -303,7 +303,7 @@ func (l *Loader) readPoolMember(tag format.Tag) {
 		l.reader.Fail("record with tag %d does not follow a held device", tag)
 	case tag == format.TagInheritedCharge:
 		target := &l.worker.pools[l.scope.Target]
-		target.setInference(target.devices.Get(l.scope.Device), rules.RenameInference(l.reader.ReadBounded(uint64(rules.StepwiseRename))))
+		l.worker.setInference(target, target.devices.Get(l.scope.Device), rules.RenameInference(l.reader.ReadBounded(uint64(rules.StepwiseRename))))
 	case tag == format.TagProvisionalPool:
 		l.worker.pools[l.scope.Target].isProvisional = true
 	case tag == format.TagRepublish:

@@ -98,7 +98,7 @@ func (w *Worker) renameCosts(poolIndex uint32, body *action.PutPool, inference r
 	for index := range target.devices.All() {
 		indexes = append(indexes, index)
 	}
-	pendingChanges := target.findUnitChanges(body)
+	pendingChanges, listing := target.findUnitChanges(body), newDeviceListing(body)
 	// The evidence depends on the order of the charges, and a checkpoint does not keep the indexes.
 	slices.SortFunc(indexes, func(a, b uint32) int { return strings.Compare(target.devices.Name(a), target.devices.Name(b)) })
 	for _, index := range indexes {
@@ -110,7 +110,7 @@ func (w *Worker) renameCosts(poolIndex uint32, body *action.PutPool, inference r
 		if len(changes) > 0 {
 			w.setConsumes(target, current, renames.renameCost(changes.ConvertPacked(current.consumes.get())))
 			if len(renames.selectCost(current.frozen.get())) > 0 {
-				w.markInheritedCharge(target, index, body, inference)
+				w.markInheritedCharge(target, index, listing, inference)
 			}
 			w.moveFrozenCharge(poolIndex, index, renames, changes)
 		}

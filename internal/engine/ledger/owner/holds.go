@@ -189,7 +189,7 @@ func (w *Worker) releaseHold(poolIndex, slot uint32) {
 	}
 	w.removeCapacityRenames(target, entry.device)
 	w.setCost(&held.frozen, "")
-	target.setInference(held, rules.NoRename)
+	w.setInference(target, held, rules.NoRename)
 }
 
 // replaceEntry gives an entry the record that its claim has after an adoption. Its hold stays as it is.

@@ -1,8 +1,6 @@
 package owner
 
 import (
-	"slices"
-
 	"github.com/to-harbor/plimsoll/action"
 	"github.com/to-harbor/plimsoll/internal/base/feature"
 	"github.com/to-harbor/plimsoll/internal/engine/ledger/counter"
@@ -12,15 +10,18 @@ import (
 // A rename of a pool counter is only inferred, from devices that keep their names. If another card has taken those names
 // instead, the charge of a held device that is no longer listed does not belong to the new counter.
 
-// markInheritedCharge follows the move of a held device's frozen charge to a renamed counter, before body is published.
-func (w *Worker) markInheritedCharge(target *pool, deviceIndex uint32, body *action.PutPool, inference rules.RenameInference) {
+// markInheritedCharge follows the move of a held device's frozen charge to a renamed counter, before the body of listing is published.
+func (w *Worker) markInheritedCharge(target *pool, deviceIndex uint32, listing deviceListing, inference rules.RenameInference) {
 	held := target.devices.Get(deviceIndex)
-	if w.context.Settings.Has(feature.UncertainVerdicts) && !isListedAfter(body, target.devices.Name(deviceIndex), held.isListed) {
-		target.setInference(held, max(held.inference, inference))
+	if w.context.Settings.Has(feature.UncertainVerdicts) && !listing.isListedAfter(target.devices.Name(deviceIndex), held.isListed) {
+		w.setInference(target, held, max(held.inference, inference))
 	}
 }
 
-func (p *pool) setInference(member *device, inference rules.RenameInference) {
+func (w *Worker) setInference(p *pool, member *device, inference rules.RenameInference) {
+	if member.inference != inference && member.frozen.get() != "" {
+		p.counters.DropRankings(w.context.Heap)
+	}
 	if member.inference != rules.NoRename {
 		p.inferredDeviceCount--
 	}
@@ -30,9 +31,26 @@ func (p *pool) setInference(member *device, inference rules.RenameInference) {
 	member.inference = inference
 }
 
-func isListedAfter(body *action.PutPool, name string, wasListed bool) bool {
-	isStated := slices.ContainsFunc(body.Devices, func(stated action.Device) bool { return stated.Name == name })
-	return isStated || body.Partial && wasListed && !slices.Contains(body.DroppedDevices, name)
+// deviceListing has the devices that a put_pool states (true) or drops (false).
+type deviceListing struct {
+	isStated  map[string]bool
+	isPartial bool
+}
+
+func newDeviceListing(body *action.PutPool) deviceListing {
+	listing := deviceListing{map[string]bool{}, body.Partial}
+	for _, name := range body.DroppedDevices {
+		listing.isStated[name] = false
+	}
+	for index := range body.Devices {
+		listing.isStated[body.Devices[index].Name] = true
+	}
+	return listing
+}
+
+func (l deviceListing) isListedAfter(name string, wasListed bool) bool {
+	isStated, isNamed := l.isStated[name]
+	return isStated || !isNamed && l.isPartial && wasListed
 }
 
 func (c *counters) GetInference(scope counter.Scope, holder counter.Holder) rules.RenameInference {

@@ -102,7 +102,7 @@ type device struct {
 	isListed, isShareable bool
 	// isTouched reports that the device is in Worker.touchedDevices.
 	isTouched bool
-	// inference is rules.NoRename unless the device is held and not listed. Only pool.setInference writes it.
+	// inference is rules.NoRename unless the device is held and not listed. Only Worker.setInference writes it.
 	inference rules.RenameInference
 	// counters is nil until the device has a capacity or a share, which most never have.
 	counters *counter.Table

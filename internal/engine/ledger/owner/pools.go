@@ -224,7 +224,7 @@ func (w *Worker) publishDevice(poolIndex, deviceIndex uint32, definition *action
 			w.republishHeldDevice(poolIndex, deviceIndex, definition)
 		}
 		w.setConsumes(target, listed, consumes)
-		target.setInference(listed, rules.NoRename)
+		w.setInference(target, listed, rules.NoRename)
 		listed.isListed = true
 		listed.isShareable = definition.Shareable
 	}
