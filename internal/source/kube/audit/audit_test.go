@@ -88,6 +88,14 @@ func (f *fixture) postEvent(event auditv1.Event) int {
 	return f.post("secret", body).Code
 }
 
+func (f *fixture) processEvents(ctx context.Context, events []auditv1.Event) error {
+	var batch eventBatch
+	for index := range events {
+		f.addEvent(&batch, &events[index])
+	}
+	return f.processBatch(ctx, batch)
+}
+
 func (f *fixture) isReported(event auditv1.Event) bool {
 	f.reports = nil
 	require.Equal(f.t, http.StatusOK, f.postEvent(event))
@@ -149,7 +157,7 @@ func TestBatchIsAcknowledgedOnlyIfAuthenticatedValidAndStored(t *testing.T) {
 	f := newFixture(t)
 	require.Equal(t, http.StatusUnauthorized, f.post("wrong", nil).Code)
 	require.Contains(t, f.post("secret", []byte(`{"kind":"Pod"}`)).Body.String(), "EventList")
-	require.Contains(t, f.post("secret", []byte(`"`+strings.Repeat("x", maxBatchBytes))).Body.String(), "too large")
+	require.Contains(t, f.post("secret", []byte(`"`+strings.Repeat("x", maxListBytes))).Body.String(), "too large")
 	f.cellError = errors.New("no quorum")
 	require.Equal(t, http.StatusServiceUnavailable, f.postEvent(newEvent("create", "globex")))
 	require.Zero(t, f.reception.lastBatchTime)

@@ -26,8 +26,12 @@ type ownership struct {
 	owner
 	// start is a time of the API server from which the period certainly held. It is zero if the period follows a known one.
 	start time.Time
-	// end is when the agent saw it end, which is never early. It is zero while the period lasts.
+	// end is never early: when the next owner's label was written if that is known, and otherwise when the agent saw it. It is
+	// zero while the period lasts.
 	end time.Time
+	// writtenAt is the newest start that describeNamespace has found, and hasLabelManager says that it is that of the label's writer.
+	writtenAt       time.Time
+	hasLabelManager bool
 }
 
 // ownerHistory holds the owners that each namespace has had within api.MaxAuditAge, because an event can arrive after
@@ -54,17 +58,19 @@ func (h *ownerHistory) describeNamespace(namespace *metav1.PartialObjectMetadata
 		return entry.FieldsV1 == nil || !bytes.Contains(entry.FieldsV1.GetRawBytes(), []byte(`"f:`+key+`":`))
 	}
 	if managers := slices.DeleteFunc(slices.Clone(entries), lacksLabel); len(managers) > 0 {
-		entries = managers
+		entries, described.hasLabelManager = managers, true
 	}
 	for _, entry := range entries {
 		if entry.Time != nil && (entry.Subresource == "" || !lacksLabel(entry)) && entry.Time.After(described.start) {
 			described.start = entry.Time.Time
 		}
 	}
+	described.writtenAt = described.start
 	return described
 }
 
-func (h *ownerHistory) recordNamespace(namespace *metav1.PartialObjectMetadata, now time.Time) {
+// recordNamespace returns the end of the former period if namespace has a new owner, and otherwise zero.
+func (h *ownerHistory) recordNamespace(namespace *metav1.PartialObjectMetadata, now time.Time) (changedAt time.Time) {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
 	current := h.describeNamespace(namespace)
@@ -73,13 +79,20 @@ func (h *ownerHistory) recordNamespace(namespace *metav1.PartialObjectMetadata, 
 		current.start = time.Time{}
 		last := &periods[len(periods)-1]
 		if last.end.IsZero() && last.owner == current.owner {
-			return
+			last.writtenAt = current.writtenAt
+			return changedAt
 		}
 		if last.end.IsZero() {
 			last.end = now
 		}
+		// The times of managedFields are whole seconds. One that has not advanced is not that of this change.
+		if labelledAt := current.writtenAt.Add(time.Second); current.hasLabelManager && current.writtenAt.After(last.writtenAt) && labelledAt.Before(last.end) {
+			last.end = labelledAt
+		}
+		changedAt = last.end
 	}
 	h.periods[namespace.Name] = append(periods, current)
+	return changedAt
 }
 
 func (h *ownerHistory) recordDeletion(name string, now time.Time) {

@@ -6,7 +6,6 @@ import (
 	"context"
 	"crypto/rand"
 	"crypto/subtle"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -32,8 +31,6 @@ import (
 )
 
 const (
-	// maxBatchBytes holds the API server's default batch of 400 events at 80 KiB each.
-	maxBatchBytes = 32 << 20
 	// maxConcurrentBatches bounds the memory. The API server retries a batch that is refused.
 	maxConcurrentBatches = 4
 	// RequestTimeout is below the 30 s after which the API server gives up a request.
@@ -69,6 +66,7 @@ type Receiver struct {
 	deletions    *deletionJoin
 	backlog      writeBacklog
 	suspects     suspectBacklog
+	excused      excusedWrites
 	batchSlots   chan struct{}
 	hasSynced    atomic.Bool
 	errorWarning rate.Sometimes
@@ -95,6 +93,7 @@ func NewReceiver(options Options) *Receiver {
 		deletions:    &deletionJoin{halves: lru.New(maxPendingDeletions)},
 		backlog:      writeBacklog{writes: map[string]api.ForeignWrite{}},
 		suspects:     suspectBacklog{events: map[string]*auditv1.Event{}},
+		excused:      excusedWrites{events: map[writerKey]*auditv1.Event{}},
 		batchSlots:   make(chan struct{}, maxConcurrentBatches),
 		errorWarning: rate.Sometimes{Interval: time.Minute},
 	}
@@ -113,7 +112,10 @@ func (r *Receiver) Run(ctx context.Context) {
 	}
 	factory.Start(ctx.Done())
 	r.hasSynced.Store(cache.WaitForCacheSync(ctx.Done(), namespacesSynced))
-	go wait.Until(func() { r.owners.removeExpired(time.Now()) }, time.Minute, ctx.Done())
+	go wait.Until(func() {
+		r.owners.removeExpired(time.Now())
+		r.excused.removeExpired()
+	}, time.Minute, ctx.Done())
 	wait.UntilWithContext(ctx, func(ctx context.Context) { r.logError(r.sendPending(ctx)) }, reportInterval)
 }
 
@@ -137,7 +139,7 @@ func (r *Receiver) registerKind(informer cache.SharedIndexInformer, kind *commit
 		}
 	}}
 	if kind == commit.Namespaces {
-		handler.AddFunc = func(object any) { r.owners.recordNamespace(object.(*metav1.PartialObjectMetadata), time.Now()) }
+		handler.AddFunc = func(object any) { r.recordNamespace(object.(*metav1.PartialObjectMetadata), time.Now()) }
 		handler.UpdateFunc = func(_, object any) { handler.AddFunc(object) }
 	} else {
 		_ = informer.SetTransform(func(object any) (any, error) {
@@ -150,6 +152,15 @@ func (r *Receiver) registerKind(informer cache.SharedIndexInformer, kind *commit
 	}
 	registration, _ := informer.AddEventHandler(handler)
 	return registration
+}
+
+// recordNamespace has the writes that a former owner of namespace may have excused checked again.
+func (r *Receiver) recordNamespace(namespace *metav1.PartialObjectMetadata, now time.Time) {
+	if changedAt := r.owners.recordNamespace(namespace, now); !changedAt.IsZero() {
+		for _, event := range r.excused.takeWrites(namespace.Name, changedAt) {
+			r.suspects.addEvent(event)
+		}
+	}
 }
 
 // sendPending sends both backlogs, the complete deletions, and that the stream delivers.
@@ -229,44 +240,31 @@ func (r *Receiver) receiveBatch(w http.ResponseWriter, request *http.Request) (i
 	case <-ctx.Done():
 		return http.StatusServiceUnavailable, fmt.Errorf("%d earlier batches are still being processed", maxConcurrentBatches)
 	}
-	var batch auditv1.EventList
-	if err := json.NewDecoder(http.MaxBytesReader(w, request.Body, maxBatchBytes)).Decode(&batch); err != nil {
-		return http.StatusBadRequest, fmt.Errorf("decode an EventList of at most %d MiB: %w", maxBatchBytes>>20, err)
+	var batch eventBatch
+	droppedCount, readError := readBatch(request.Body, func(event *auditv1.Event) { r.addEvent(&batch, event) })
+	// The API server repeats no batch after status 400, so the events that were read count, and the others are a loss.
+	r.suspects.droppedCount.Add(int64(droppedCount))
+	if err := r.processBatch(ctx, batch); err != nil {
+		return http.StatusServiceUnavailable, err
 	}
-	if expected := auditv1.SchemeGroupVersion.WithKind("EventList"); batch.GroupVersionKind() != expected {
-		return http.StatusBadRequest, fmt.Errorf("the body is a %.100q, but expected %q", batch.GroupVersionKind(), expected)
+	if droppedCount > 0 && readError == nil {
+		r.logError(fmt.Errorf("%d audit events are malformed or exceed %d MiB, and are not checked", droppedCount, maxEventBytes>>20))
 	}
-	return http.StatusServiceUnavailable, r.processEvents(ctx, batch.Items)
+	return http.StatusBadRequest, readError
 }
 
-func (r *Receiver) processEvents(ctx context.Context, events []auditv1.Event) error {
-	var writes []*auditv1.Event
-	var expiredCount int
-	for index := range events {
-		event := &events[index]
-		if isExpired(event) {
-			expiredCount++
-			continue
-		}
-		if !isWrite(event) {
-			continue
-		}
-		for _, uid := range listDeletedUIDs(event) {
-			r.deletions.addHalf(uid, api.AuditedVersion{User: formatUser(event)})
-		}
-		writes = append(writes, event)
-	}
-	foreignCount, err := r.checkWrites(ctx, writes)
+func (r *Receiver) processBatch(ctx context.Context, batch eventBatch) error {
+	foreignCount, err := r.checkWrites(ctx, batch.writes)
 	// A stream whose events have all expired checks nothing, so it must read as an outage. A batch that is refused
 	// counts only where the cell also learns of the writes that are held.
-	if expiredCount < len(events) && (err == nil || r.isStateAccepted.Load()) {
+	if batch.expiredCount < batch.eventCount && (err == nil || r.isStateAccepted.Load()) {
 		r.reception.recordBatch(time.Now())
 	}
 	if err != nil {
 		return err
 	}
-	r.WithLabelValues("expired").Add(float64(expiredCount))
+	r.WithLabelValues("expired").Add(float64(batch.expiredCount))
 	r.WithLabelValues("foreign").Add(float64(foreignCount))
-	r.WithLabelValues("checked").Add(float64(len(events) - expiredCount - foreignCount))
+	r.WithLabelValues("checked").Add(float64(batch.eventCount - batch.expiredCount - foreignCount))
 	return nil
 }

@@ -19,7 +19,7 @@ import (
 type suspectBacklog struct {
 	mutex  sync.Mutex
 	events map[string]*auditv1.Event
-	// droppedCount counts the events that found it full, or have expired in it.
+	// droppedCount counts the events that found it full, or have expired in it, and those of a batch that could not be read.
 	droppedCount atomic.Int64
 }
 
@@ -27,10 +27,7 @@ func (b *suspectBacklog) addEvent(event *auditv1.Event) {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
 	if b.events[formatWriteID(event)] != nil || len(b.events) < maxBacklogWrites {
-		b.events[formatWriteID(event)] = &auditv1.Event{
-			AuditID: event.AuditID, StageTimestamp: event.StageTimestamp, Verb: event.Verb,
-			User: event.User, ImpersonatedUser: event.ImpersonatedUser, ObjectRef: event.ObjectRef,
-		}
+		b.events[formatWriteID(event)] = event
 	} else {
 		b.droppedCount.Add(1)
 	}
@@ -66,7 +63,7 @@ func isExpired(event *auditv1.Event) bool {
 	return time.Since(event.StageTimestamp.Time) > api.MaxAuditAge
 }
 
-// checkWrites stores the foreign writes among events, for which isWrite holds. It keeps those that it cannot decide, and then returns an error.
+// checkWrites stores the foreign writes among events, which are results of reduceWrite. It keeps those that it cannot decide, and then returns an error.
 func (r *Receiver) checkWrites(ctx context.Context, events []*auditv1.Event) (foreignCount int, err error) {
 	ctx, cancel := context.WithTimeout(ctx, RequestTimeout)
 	defer cancel()

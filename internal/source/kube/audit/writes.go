@@ -69,7 +69,7 @@ func formatWriteID(event *auditv1.Event) string {
 }
 
 func truncateText(text string) string {
-	return strings.ToValidUTF8(text[:min(len(text), api.MaxAuditTextBytes)], "")
+	return strings.Clone(strings.ToValidUTF8(text[:min(len(text), api.MaxAuditTextBytes)], ""))
 }
 
 // writeChecker finds the foreign writes of one batch.
@@ -91,17 +91,23 @@ func (c *writeChecker) findForeignWrite(ctx context.Context, event *auditv1.Even
 		if user == nil || c.options.Identities.isPlatform(user) {
 			continue
 		}
-		// The watch of namespaces can lag, so a suspected write is checked again with their present state.
-		if write, isSuspected := c.compareOwners(event, user); write == nil && !isSuspected {
+		home, _, _ := serviceaccount.SplitUsername(user.Username) // home is empty for other users.
+		// No change of an owner makes these writers foreign.
+		if len(c.options.Identities.listTenants(user)) == 0 && (home == "" || home == event.ObjectRef.Namespace || slices.Contains(c.options.Mapping.SystemNamespaces, home)) {
 			continue
 		}
-		home, _, _ := serviceaccount.SplitUsername(user.Username) // home is empty for other users.
+		// The watch of namespaces can lag, so a suspected write is checked again with their present state.
+		changeCount := c.excused.countChanges()
+		if write, isSuspected := c.compareOwners(event, user); write == nil && !isSuspected && c.excused.addWrite(event, user.Username, changeCount) {
+			continue
+		}
 		if err := c.readNamespaces(ctx, home, event.ObjectRef.Namespace); err != nil {
 			return nil, err
 		}
 		if write, _ := c.compareOwners(event, user); write != nil {
 			return write, nil
 		}
+		c.excused.addWrite(event, user.Username, c.excused.countChanges())
 	}
 	return nil, nil
 }
