@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/zeebo/xxh3"
+	"golang.org/x/sync/semaphore"
 	"k8s.io/apimachinery/pkg/util/wait"
 	"k8s.io/apimachinery/pkg/watch"
 
@@ -132,13 +133,23 @@ func retryUntilServed(ctx context.Context, request func(context.Context) error) 
 
 // listAhead is Store.ListObjects at s.revision. It requests the next page while visit gets the objects of the last.
 func (s *state) listAhead(ctx context.Context, kind *commit.Kind, visit func(commit.Object)) (err error) {
-	objects := make(chan commit.Object, kind.GetPageSize())
+	type sizedObject struct {
+		object    commit.Object
+		byteCount int64
+	}
+	objects, buffered := make(chan sizedObject, kind.GetPageSize()), semaphore.NewWeighted(commit.MaxPageBytes)
 	go func() {
 		defer close(objects)
-		err = s.connection.Store.ListObjects(ctx, kind, s.revision, func(object commit.Object) { objects <- object })
+		err = s.connection.Store.ListObjects(ctx, kind, s.revision, func(object commit.Object) {
+			byteCount := int64(min(commit.EstimateSize(object), commit.MaxPageBytes))
+			// The loop below always drains objects, so this needs no cancellation.
+			_ = buffered.Acquire(context.WithoutCancel(ctx), byteCount)
+			objects <- sizedObject{object, byteCount}
+		})
 	}()
-	for object := range objects {
-		visit(object)
+	for next := range objects {
+		visit(next.object)
+		buffered.Release(next.byteCount)
 	}
 	return err
 }

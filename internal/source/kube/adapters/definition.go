@@ -47,7 +47,7 @@ func adaptDefinition(c *Context, object commit.Object) {
 		if strings.HasSuffix(plural, "networkpolicies") && !strings.HasPrefix(plural, "staged") {
 			c.AddObjectGap("some kinds of network policy are not read, and may protect or expose a pod")
 		}
-	case slices.Contains([]string{commit.FormatConversionFailure(kinds[index]), commit.FormatEndedKind(kinds[index])}, c.State.GetUnreadableCause(kinds[index])):
+	case slices.Contains([]string{commit.FormatConversionFailure(kinds[index]), commit.FormatEndedKind(kinds[index]), commit.FormatUnlistableKind(kinds[index])}, c.State.GetUnreadableCause(kinds[index])):
 		c.Output.Gaps = append(c.Output.Gaps, c.Options.NewKindGap(kinds[index], c.State.GetUnreadableCause(kinds[index])))
 	case !c.State.IsReadable(kinds[index]):
 		cause := "the credentials do not permit listing and watching " + object.GetName()

@@ -14,8 +14,8 @@ import (
 	"github.com/to-harbor/plimsoll/internal/source/kube/commit"
 )
 
-// A custom kind fails if its conversion webhook does, or if its definition ends before its events have been delivered. It is then
-// in Scope.Unreadable, so that the other kinds continue, until it can be listed at the revision that they have reached.
+// A custom kind fails if its conversion webhook does, or if its definition ends before its events have been delivered. Any kind
+// that is not required fails if its pages cannot be read. It is then in Scope.Unreadable, so that the other kinds continue, until it can be listed at the revision that they have reached.
 
 const (
 	// recoveryProbeTimeout is how long DiscoverScope waits for the list of one failed kind.
@@ -111,6 +111,9 @@ func (s *Source) probeFailedKind(ctx context.Context, kind *commit.Kind, current
 // listDefinedKind makes the list of kind that a load at revision would, if any. Only the objects that are stored in another
 // version need a conversion webhook, so it lists all.
 func (s *Source) listDefinedKind(ctx context.Context, kind *commit.Kind, revision int64) error {
+	if !kind.IsCustom {
+		return s.ListObjects(ctx, kind, revision, func(commit.Object) {})
+	}
 	definition, err := s.ReadObject(ctx, commit.Definitions, "", kind.String(), revision)
 	if definition == nil {
 		return err

@@ -5,7 +5,9 @@ import (
 	"errors"
 	"fmt"
 	"strconv"
+	"strings"
 	"time"
+	"unicode/utf8"
 
 	apierrors "k8s.io/apimachinery/pkg/api/errors"
 	"k8s.io/apimachinery/pkg/api/meta"
@@ -23,6 +25,8 @@ const (
 	listPageTimeout = time.Minute
 	// maxURLValueBytes bounds a name or continue token in a URL. The names of RBAC objects have no limit, but a URL has one.
 	maxURLValueBytes = 2048
+	// maxExtendedPageBytes bounds a page that must end at a later object, because no list can continue after its last.
+	maxExtendedPageBytes = 4 * commit.MaxPageBytes
 )
 
 // listRequest is an exact list of one kind.
@@ -115,27 +119,52 @@ func (s *Source) ReadObject(ctx context.Context, kind *commit.Kind, namespace, n
 }
 
 func (s *Source) listPages(ctx context.Context, request listRequest, visit func(commit.Object)) error {
-	pageSize := request.limit
+	sizer, maxBytes := commit.NewPageSizer(request.limit), commit.MaxPageBytes
 	for {
-		page, err := s.readPage(ctx, request)
+		meter := pageMeter{maxBytes: maxBytes}
+		page, err := s.readPage(withPageMeter(ctx, &meter), request)
+		if errors.Is(err, errPageTooLarge) && maxBytes == commit.MaxPageBytes && sizer.ReduceLimit() {
+			request.limit = sizer.Limit
+			continue
+		}
+		// Repeating the request would give the same response.
+		if !request.kind.IsRequired() && (errors.Is(err, errPageTooLarge) || isDecodingFailure(err, &meter)) {
+			err = s.failedKinds.recordFailure(request.kind, request.revision, commit.FormatUnlistableKind(request.kind), err)
+		}
 		if err != nil {
 			return fmt.Errorf("list %s at revision %d: %w", request.kind, request.revision, err)
 		}
-		token := page.(metav1.ListInterface).GetContinue()
-		if len(token) > maxURLValueBytes {
-			// The token contains the page's last name, so the page must end at another object.
-			request.limit *= 2
-			continue
-		}
+		var objects []commit.Object
 		err = meta.EachListItem(page, func(item runtime.Object) error {
-			visit(item.(commit.Object))
+			objects = append(objects, item.(commit.Object))
 			return nil
 		})
+		token := page.(metav1.ListInterface).GetContinue()
+		if token != "" && !canContinue(token, request.token, objects) {
+			request.limit, maxBytes = 2*request.limit, maxExtendedPageBytes
+			continue
+		}
+		for _, object := range objects {
+			visit(object)
+		}
 		if err != nil || token == "" {
 			return err
 		}
-		request.limit, request.token = pageSize, token
+		sizer.RecordPage(meter.byteCount)
+		request.limit, request.token, maxBytes = sizer.Limit, token, commit.MaxPageBytes
 	}
+}
+
+// isDecodingFailure reports an error of readPage for a whole response. One that is cancelled can also seem whole.
+func isDecodingFailure(err error, meter *pageMeter) bool {
+	return err != nil && meter.isComplete && !errors.Is(err, commit.ErrKindFailed) && !errors.Is(err, context.Canceled) && !errors.Is(err, context.DeadlineExceeded)
+}
+
+// canContinue reports whether token leads to the objects after a page. It contains the page's last name, which can exceed a URL.
+// It is JSON, in which the API server replaces invalid UTF-8, so the next page would repeat or skip objects.
+func canContinue(token, previousToken string, objects []commit.Object) bool {
+	return len(token) <= maxURLValueBytes && token != previousToken &&
+		(len(objects) == 0 || !strings.ContainsRune(objects[len(objects)-1].GetName(), utf8.RuneError))
 }
 
 // readPage repeats a request whose connection fails. client-go does not once the response has begun, and that would discard a
@@ -149,7 +178,7 @@ func (s *Source) readPage(ctx context.Context, request listRequest) (page runtim
 		defer cancel()
 	}
 	isConnectionFailure := func(err error) bool {
-		return ctx.Err() == nil && !errors.As(err, new(apierrors.APIStatus))
+		return ctx.Err() == nil && !errors.Is(err, errPageTooLarge) && !errors.As(err, new(apierrors.APIStatus))
 	}
 	err = retry.OnError(retry.DefaultBackoff, isConnectionFailure, func() (err error) {
 		switch {

@@ -59,7 +59,7 @@ func New(config *rest.Config) (*Source, error) {
 			return nil, err
 		}
 	}
-	httpClient := &http.Client{Transport: &source.transport, Timeout: config.Timeout}
+	httpClient := &http.Client{Transport: limitingTransport{&source.transport}, Timeout: config.Timeout}
 	source.backfiller = backfill.New(source)
 	if source.jsonClient, err = dynamic.NewForConfigAndClient(config, httpClient); err != nil {
 		return nil, err

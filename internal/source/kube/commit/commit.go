@@ -26,8 +26,8 @@ const ContactTimeout = 5 * time.Second
 // ErrNotServed reports that the API server does not serve a custom kind: not yet, or no longer.
 var ErrNotServed = errors.New("the kind is not served")
 
-// ErrKindFailed reports that a custom kind cannot be read at a revision. The next Scope lists it as unreadable.
-var ErrKindFailed = errors.New("a custom kind cannot be read")
+// ErrKindFailed reports that a kind that is not required cannot be read at a revision. The next Scope lists it as unreadable.
+var ErrKindFailed = errors.New("a kind cannot be read")
 
 // Object is a Kubernetes object of a followed kind.
 type Object interface {
@@ -75,6 +75,11 @@ func FormatConversionFailure(kind *Kind) string {
 // FormatEndedKind returns the value of Scope.Unreadable for a custom kind whose definition or version ended before it was read.
 func FormatEndedKind(kind *Kind) string {
 	return fmt.Sprintf("the API server ceased to serve %s before its last commits were read", kind)
+}
+
+// FormatUnlistableKind returns the value of Scope.Unreadable for a kind with a page that is too large or cannot be decoded.
+func FormatUnlistableKind(kind *Kind) string {
+	return fmt.Sprintf("a page of the list of %s is too large or cannot be decoded", kind)
 }
 
 // FormatUnservedKind returns the value of Scope.Unreadable for a built-in kind that the API server lacks.

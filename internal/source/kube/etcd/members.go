@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -74,7 +75,7 @@ func newMemberSet(options Options, healthKey string) (*memberSet, error) {
 		added := &member{endpoint: endpoint, set: s}
 		client, err := clientv3.New(clientv3.Config{
 			Endpoints: []string{endpoint}, TLS: options.TLS, DialKeepAliveTime: 10 * time.Second, DialKeepAliveTimeout: commit.ContactTimeout, Logger: zap.NewNop(),
-			DialOptions: []grpc.DialOption{grpc.WithStatsHandler(added)},
+			DialOptions: []grpc.DialOption{grpc.WithStatsHandler(added), grpc.WithChainUnaryInterceptor(limitResponseSize)},
 		})
 		if err != nil {
 			return nil, errors.Join(fmt.Errorf("create the client of etcd at %s: %w", endpoint, err), s.close())
@@ -93,6 +94,11 @@ func newMemberSet(options Options, healthKey string) (*memberSet, error) {
 		})
 	}
 	return s, nil
+}
+
+// limitResponseSize ends a request whose response exceeds a page with codes.ResourceExhausted. It does not apply to watches.
+func limitResponseSize(ctx context.Context, method string, request, reply any, connection *grpc.ClientConn, invoke grpc.UnaryInvoker, options ...grpc.CallOption) error {
+	return invoke(ctx, method, request, reply, connection, append(slices.Clip(options), grpc.MaxCallRecvMsgSize(commit.MaxPageBytes))...)
 }
 
 func (s *memberSet) selectMember(m *member) {

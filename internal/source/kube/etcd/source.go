@@ -12,6 +12,8 @@ import (
 
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	clientv3 "go.etcd.io/etcd/client/v3"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
 
 	"github.com/to-harbor/plimsoll/internal/source/kube/commit"
 	"github.com/to-harbor/plimsoll/internal/source/stream"
@@ -85,14 +87,19 @@ func (s *Source) readSystemNamespace(ctx context.Context) (*clientv3.GetResponse
 func (s *Source) ListObjects(ctx context.Context, kind *commit.Kind, revision int64, visit func(commit.Object)) error {
 	startKey := s.getKeyPrefix(kind)
 	endKey := clientv3.GetPrefixRangeEnd(startKey)
-	for {
+	for sizer := commit.NewPageSizer(kind.GetPageSize()); ; {
 		pageContext, cancel := context.WithTimeout(ctx, listPageTimeout)
-		page, err := s.members.readKeys(pageContext, startKey, clientv3.WithRange(endKey), clientv3.WithRev(revision), clientv3.WithLimit(kind.GetPageSize()))
+		page, err := s.members.readKeys(pageContext, startKey, clientv3.WithRange(endKey), clientv3.WithRev(revision), clientv3.WithLimit(sizer.Limit))
 		cancel()
+		if status.Code(err) == codes.ResourceExhausted && sizer.ReduceLimit() {
+			continue
+		}
 		if err != nil {
 			return fmt.Errorf("list %s at revision %d: %w", kind, revision, classifyError(err))
 		}
+		var byteCount int
 		for _, entry := range page.Kvs {
+			byteCount += len(entry.Value)
 			object, err := decodeObject(kind, entry)
 			if err != nil {
 				return err
@@ -103,6 +110,7 @@ func (s *Source) ListObjects(ctx context.Context, kind *commit.Kind, revision in
 		if !page.More {
 			return nil
 		}
+		sizer.RecordPage(byteCount)
 	}
 }
 
