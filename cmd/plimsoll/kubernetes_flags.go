@@ -35,7 +35,7 @@ func (f *kubernetesFlags) register(command *cobra.Command) {
 	flags.StringSliceVar(&f.mapping.SystemNamespaces, "system-namespace", defaults.SystemNamespaces, "`namespaces` that are trusted and must have no tenant")
 	flags.StringSliceVar(&f.podCIDRs, "pod-cidr", nil, "pod address `ranges`, in addition to the nodes' spec.podCIDRs")
 	flags.StringSliceVar(&f.mapping.IgnoredResources, "ignore-resource", nil, "`names` of pod requests that are not compared with their node, although some node publishes them")
-	flags.Uint32Var(&f.mapping.HAMiMemoryFactor, "hami-memory-factor", 0, "`memoryFactor` of HAMi's scheduler, for quotas (default inferred from pods that request nvidia.com/gpumem)")
+	flags.Uint32Var(&f.mapping.HAMiMemoryFactor, "hami-memory-factor", 0, "`memoryFactor` of HAMi's scheduler, for quotas (default what the tenant's pods that request nvidia.com/gpumem show, or else 1)")
 }
 
 func (f *kubernetesFlags) registerConnection(command *cobra.Command) {

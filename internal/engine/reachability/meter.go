@@ -33,11 +33,12 @@ func (b box) computeCost() int {
 	return cost
 }
 
-// chargeScan charges for one pass over r.
-func (r Region) chargeScan(meter Meter) {
-	var cost int
+// ComputeCost returns the units of work for one pass over r.
+func (r Region) ComputeCost() (cost int) {
 	for _, b := range r {
 		cost += b.computeCost()
 	}
-	meter.ChargeWork(cost)
+	return cost
 }
+
+func (r Region) chargeScan(meter Meter) { meter.ChargeWork(r.ComputeCost()) }

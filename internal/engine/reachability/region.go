@@ -187,8 +187,8 @@ func (r Region) Reverse() (reversed Region) {
 	return reversed
 }
 
-// project returns r without its ports and the constraints of other scopes. Successive boxes that become equal are merged.
-func (r Region) project(meter Meter, scope Scope) (projected Region) {
+// Project returns r without its ports and the constraints of other scopes. Successive boxes that become equal are merged.
+func (r Region) Project(meter Meter, scope Scope) (projected Region) {
 	r.chargeScan(meter)
 	for _, b := range r {
 		constraints := slices.DeleteFunc(slices.Clone(b.constraints), func(c constraint) bool { return c.scope != scope })
@@ -220,13 +220,13 @@ func (r Region) GroupByScope(meter Meter, scope Scope) map[string]Region {
 
 // CoversScope reports whether r has some connection for every set of labels in scope.
 func (r Region) CoversScope(meter Meter, scope Scope) bool {
-	rest, isComplete := AllConnections.subtract(meter, r.project(meter, scope))
+	rest, isComplete := AllConnections.subtract(meter, r.Project(meter, scope))
 	return isComplete && len(rest) == 0
 }
 
 // CanListSelectors reports whether ListSelectors omits no selector. A constraint that takes two doubles those of its box.
 func (r Region) CanListSelectors(meter Meter, scope Scope) bool {
-	for _, b := range r.project(meter, scope) {
+	for _, b := range r.Project(meter, scope) {
 		selectorCount := 1
 		for _, required := range b.constraints {
 			if selectorCount *= len(required.extendSelector(action.Selector{})); selectorCount > maxBoxCount {
@@ -240,7 +240,7 @@ func (r Region) CanListSelectors(meter Meter, scope Scope) bool {
 // ListSelectors returns selectors that together match exactly the sets of labels in scope for which r has a connection, unless
 // CanListSelectors is false.
 func (r Region) ListSelectors(meter Meter, scope Scope) (selectors []action.Selector) {
-	for _, b := range r.project(meter, scope) {
+	for _, b := range r.Project(meter, scope) {
 		alternatives := []action.Selector{{}}
 		for _, required := range b.constraints {
 			var extended []action.Selector

@@ -115,16 +115,21 @@ func (c *Context) raiseLimit() {
 	request := slotRequest{fmt.Sprintf("%d/%s/%s", b.tierCount, c.Group, c.Subject), tier.slotCount}
 	if b.requestCount < b.tierCount {
 		b.requestCount = b.tierCount
-		payer := GetOwner(c.State.ListValues, c.namespace)
-		if payer == "" {
-			payer = "/" + c.namespace
-		}
+		payer := FormatPayer(c.State.ListValues, c.namespace)
 		c.Output.Publications = append(c.Output.Publications, Publication{slotRequests.id, fmt.Sprintf("%d/%s", b.tierCount, payer), request})
 	}
 	if !c.State.HasValue(slotGrants.id, request.key) {
 		panic(errLimitExceeded)
 	}
 	b.limit = tier.limit
+}
+
+// FormatPayer returns the tenant of namespace, or a name of its own if it has none. listValues is like State.ListValues.
+func FormatPayer(listValues func(*IndexID, string) []any, namespace string) string {
+	if owner := GetOwner(listValues, namespace); owner != "" {
+		return owner
+	}
+	return "/" + namespace
 }
 
 // computeBodySize counts the lists that can be a product of those in an object.

@@ -7,10 +7,14 @@ import (
 
 	"github.com/stretchr/testify/require"
 	corev1 "k8s.io/api/core/v1"
+	networkingv1 "k8s.io/api/networking/v1"
+	metav1 "k8s.io/apimachinery/pkg/apis/meta/v1"
 	"k8s.io/apimachinery/pkg/watch"
 
+	"github.com/to-harbor/plimsoll/api"
 	"github.com/to-harbor/plimsoll/internal/base/feature"
 	"github.com/to-harbor/plimsoll/internal/source/kube/adapters"
+	"github.com/to-harbor/plimsoll/internal/source/kube/commit"
 	"github.com/to-harbor/plimsoll/internal/source/kube/kubetest"
 )
 
@@ -60,6 +64,54 @@ func newWideService(namespace string, index int) *corev1.Service {
 		service.Spec.Ports = append(service.Spec.Ports, corev1.ServicePort{Port: int32(1 + number)})
 	}
 	return service
+}
+
+// The test is not parallel, because it measures the allocations of the process.
+func TestFirstEgressPolicyEvaluatesNoOtherTenant(t *testing.T) {
+	measureToggle := func(tenantCount int) uint64 {
+		mapper := kubetest.NewMapper()
+		for index := range tenantCount {
+			name := fmt.Sprint("tenant-", index)
+			mapper.LoadObject(commit.Namespaces, kubetest.NewNamespace(name, name))
+			ingress := &metav1.LabelSelector{MatchLabels: map[string]string{corev1.LabelMetadataName: "ingress"}}
+			mapper.LoadObject(commit.NetworkPolicies, kubetest.NewPolicy(name, "named", networkingv1.NetworkPolicyPeer{NamespaceSelector: ingress}))
+			mapper.LoadObject(commit.NetworkPolicies, kubetest.NewPolicy(name, "all", networkingv1.NetworkPolicyPeer{NamespaceSelector: &metav1.LabelSelector{}}))
+		}
+		mapper.FinishLoading()
+		policy := kubetest.NewPolicy("tenant-0", "egress")
+		policy.Spec.PolicyTypes = []networkingv1.PolicyType{networkingv1.PolicyTypeEgress}
+		return measureAllocation(func() {
+			for _, eventType := range []watch.EventType{watch.Added, watch.Deleted} {
+				require.NotEmpty(t, mapper.MapEvent(commit.Event{Kind: commit.NetworkPolicies, Type: eventType, Object: policy}))
+			}
+		})
+	}
+	// Four queries scan the namespaces. The evaluation of a namespace and its policies takes over 20 KiB.
+	require.Less(t, measureToggle(600), measureToggle(300)+300*1024)
+}
+
+func TestLargeEgressRulesCostTheirReceiversLittle(t *testing.T) {
+	c := kubetest.NewCluster(t)
+	for _, name := range []string{"acme", "globex"} {
+		namespace := kubetest.NewNamespace(name, name)
+		namespace.Labels[corev1.LabelMetadataName] = name
+		c.RequirePut(namespace)
+	}
+	newPeers := func(namespace string, count int) (peers []networkingv1.NetworkPolicyPeer) {
+		for index := range count {
+			peers = append(peers, networkingv1.NetworkPolicyPeer{
+				NamespaceSelector: &metav1.LabelSelector{MatchLabels: map[string]string{adapters.TenantLabel: namespace}},
+				PodSelector:       &metav1.LabelSelector{MatchLabels: map[string]string{"app": fmt.Sprint(index)}},
+			})
+		}
+		return peers
+	}
+	egress := kubetest.NewPolicy("acme", "egress")
+	egress.Spec.PolicyTypes = []networkingv1.PolicyType{networkingv1.PolicyTypeEgress}
+	egress.Spec.Egress = []networkingv1.NetworkPolicyEgressRule{{To: newPeers("globex", 3000)}}
+	c.RequirePut(egress)
+	c.RequirePut(kubetest.NewPolicy("globex", "web", newPeers("acme", 100)...), api.RuleNetworkExposed)
+	require.NotContains(t, c.FormatCoverage(), "some objects")
 }
 
 func TestLargeObjectsOfOneTenantShareItsSlots(t *testing.T) {

@@ -37,7 +37,7 @@ type Options struct {
 const (
 	TenantLabel        = "plimsoll.io/tenant"
 	CapsuleTenantLabel = "capsule.clastix.io/tenant"
-	// PublicAnnotation, with the value "true", marks a NetworkPolicy that is meant to admit other tenants.
+	// PublicAnnotation, with the value "true", marks a policy of the platform that is meant to admit other tenants.
 	PublicAnnotation = "plimsoll.io/public"
 )
 

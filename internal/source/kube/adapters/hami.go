@@ -11,6 +11,7 @@ import (
 	corev1 "k8s.io/api/core/v1"
 
 	"github.com/to-harbor/plimsoll/action"
+	"github.com/to-harbor/plimsoll/internal/base/feature"
 	"github.com/to-harbor/plimsoll/internal/source/kube/commit"
 )
 
@@ -30,13 +31,22 @@ var (
 	hamiFactorPods = NewIndex[int64]("pods by HAMi memory factor")
 	// hamiMemoryFactors has each of those factors once, under the key "", so that its readers run again only for a new one.
 	hamiMemoryFactors = NewIndex[int64]("HAMi memory factors")
+	// hamiTenantPods and hamiTenantFactors replace them from feature.TenantMemoryFactors. They map a tenant to the factors of its
+	// pods, and to the lowest of those.
+	hamiTenantPods    = NewIndex[int64]("HAMi memory factors of a tenant's pods")
+	hamiTenantFactors = NewIndex[int64]("HAMi memory factor of a tenant")
 )
+
+var errUnconfirmedFactor = errors.New("their quota depends on a memoryFactor of HAMi that only the tenant's pods show; set --hami-memory-factor")
 
 func init() {
 	register(Adapter{Name: "HAMi's GPU shares", Handlers: []Handler{
 		OnObject(commit.Nodes, handleHAMiNode),
 		OnObject(commit.Pods, handleHAMiPod),
 		OnFirstValue(hamiFactorPods, func(c *Context, factor int64) { hamiMemoryFactors.Publish(c, "", factor) }),
+		OnIndexKey(hamiTenantPods, func(c *Context, tenant string, factors []int64) {
+			hamiTenantFactors.Publish(c, tenant, slices.Min(factors))
+		}),
 	}})
 }
 
@@ -131,6 +141,7 @@ func handleHAMiPod(c *Context, pod *corev1.Pod) {
 	usage, initPeak := cardUsage{}, cardUsage{}
 	memoryFactor := int64(0)
 	var recorded []cardUsage
+	var hasUnrequestedShare bool
 	for index, entry := range entries {
 		shares, err := parseContainerShares(entry, mebibyte)
 		if err != nil {
@@ -138,7 +149,8 @@ func handleHAMiPod(c *Context, pod *corev1.Pod) {
 			return
 		}
 		container := &containers[index]
-		memoryFactor = max(memoryFactor, inferHAMiMemoryFactor(container, shares))
+		containerFactor := inferHAMiMemoryFactor(container, shares)
+		memoryFactor, hasUnrequestedShare = max(memoryFactor, containerFactor), hasUnrequestedShare || containerFactor == 0 && len(shares) > 0
 		if keepsCharges(c) {
 			raiseToHAMiRequests(shares, container)
 		}
@@ -157,6 +169,17 @@ func handleHAMiPod(c *Context, pod *corev1.Pod) {
 	}
 	record := newCardRecord(recorded)
 	emitPodCards(c, hamiScheduler, hamiScheduler, pod, usage, record)
+	switch isByTenant := c.Options.FeatureVersion.Has(feature.TenantMemoryFactors); {
+	case memoryFactor == 0:
+	case !isByTenant:
+		hamiFactorPods.Publish(c, strconv.FormatInt(memoryFactor, 10), memoryFactor)
+	default:
+		hamiTenantPods.Publish(c, FormatPayer(c.State.ListValues, pod.Namespace), memoryFactor)
+		// The record of one container must not discount the share of another.
+		if hasUnrequestedShare {
+			memoryFactor = 0
+		}
+	}
 	emitHAMiQuota(c, pod, usage, memoryFactor, podRecord{request: record.request, derivation: complete})
 }
 
@@ -201,9 +224,6 @@ func inferHAMiMemoryFactor(container *corev1.Container, shares cardUsage) int64 
 
 // emitHAMiQuota charges the quota keys that HAMi enforces itself, on allocated amounts.
 func emitHAMiQuota(c *Context, pod *corev1.Pod, usage cardUsage, memoryFactor int64, record podRecord) {
-	if memoryFactor > 0 {
-		hamiFactorPods.Publish(c, strconv.FormatInt(memoryFactor, 10), memoryFactor)
-	}
 	if !namespaceQuotas.Has(c, pod.Namespace) {
 		return
 	}
@@ -217,7 +237,7 @@ func emitHAMiQuota(c *Context, pod *corev1.Pod, usage cardUsage, memoryFactor in
 	hasMemoryLimit := func(quota quotaSelection) bool { return slices.Contains(quota.keys, hamiMemoryQuotaKey) }
 	if slices.ContainsFunc(namespaceQuotas.List(c, pod.Namespace), hasMemoryLimit) {
 		if memoryFactor == 0 {
-			memoryFactor = findHAMiMemoryFactor(c)
+			memoryFactor = findHAMiMemoryFactor(c, pod.Namespace)
 		}
 		if memoryFactor > 0 {
 			charged[hamiMemoryQuotaKey] = min(memoryMiB, math.MaxInt64/1000) * 1000 / memoryFactor
@@ -231,11 +251,22 @@ func emitHAMiQuota(c *Context, pod *corev1.Pod, usage cardUsage, memoryFactor in
 	emitPodQuotaCharges(c, pod, holder, charged)
 }
 
-// findHAMiMemoryFactor returns the cluster's memoryFactor, or 0 if it is unknown. Pods show several after a change of it,
-// and the largest gives the lowest charge.
-func findHAMiMemoryFactor(c *Context) int64 {
+// findHAMiMemoryFactor returns the memoryFactor for a pod in namespace, or 0 if it is unknown.
+func findHAMiMemoryFactor(c *Context, namespace string) int64 {
 	if c.Options.HAMiMemoryFactor > 0 {
 		return int64(c.Options.HAMiMemoryFactor)
 	}
-	return slices.Max(append(hamiMemoryFactors.List(c, ""), 0))
+	if !c.Options.FeatureVersion.Has(feature.TenantMemoryFactors) {
+		return slices.Max(append(hamiMemoryFactors.List(c, ""), 0))
+	}
+	factor, found := hamiTenantFactors.Get(c, FormatPayer(c.State.ListValues, namespace))
+	if !found {
+		c.AddObjectGap("--hami-memory-factor is not set, so HAMi's memoryFactor is taken to be its default of 1 where no pod of the tenant shows it")
+		return 1
+	}
+	// The tenant can have edited those pods' records, which lowers the charge.
+	if factor > 1 {
+		c.addGap(newUnevaluatedGap(c, errUnconfirmedFactor, nil))
+	}
+	return factor
 }

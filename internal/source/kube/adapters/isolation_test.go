@@ -178,6 +178,10 @@ func TestWhatTenantsCanWriteHidesNothing(t *testing.T) {
 
 	policy := kubetest.NewPolicy("acme", "open", networkingv1.NetworkPolicyPeer{NamespaceSelector: &metav1.LabelSelector{}})
 	policy.Annotations = map[string]string{adapters.PublicAnnotation: "true"}
+	s.RequirePut(policy, api.RuleNetworkExposed)
+	require.Contains(t, s.FormatCoverage(), "only an exception in the configuration exempts: acme/open\n")
+
+	s = newScenario(t, selectRelease030)
 	s.RequirePut(policy)
 	require.Contains(t, s.FormatCoverage(), "which a tenant can write: acme/open\n")
 }

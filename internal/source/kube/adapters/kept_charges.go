@@ -85,7 +85,7 @@ func tieHolder(c *Context, holder *action.PutCharges, pod *corev1.Pod, record po
 	}
 }
 
-// IsTiedToPod reports whether the ledger keeps holder for as long as its pod is bound. The holder of a claim has no record, and
+// IsTiedToPod reports whether the ledger keeps holder for as long as its pod is bound. The holder of a claim without a record
 // names a pod only so that snapshots keep it.
 func IsTiedToPod(holder *action.PutCharges) bool {
 	return holder.Pod != "" && (holder.Record != "" || strings.HasPrefix(holder.Holder, holder.Pod+"/"))

@@ -64,7 +64,7 @@ func init() {
 }
 
 func adaptPolicy(c *Context, policy *networkingv1.NetworkPolicy) {
-	object := newPolicyObject(commit.NetworkPolicies, policy, policy.Name)
+	object := newPolicyObject(c, commit.NetworkPolicies, policy, policy.Name)
 	isIngress := slices.Contains(policy.Spec.PolicyTypes, networkingv1.PolicyTypeIngress)
 	selectsAllPods := isIngress && len(policy.Spec.PodSelector.MatchLabels)+len(policy.Spec.PodSelector.MatchExpressions) == 0
 	if isIngress {

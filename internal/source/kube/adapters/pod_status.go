@@ -30,7 +30,7 @@ func restoreObject(c *Context, object commit.Object) commit.Object {
 	}
 	// Several functions look up the status of each container.
 	c.ChargeWork((len(pod.Spec.Containers) + len(pod.Spec.InitContainers)) * (len(pod.Status.ContainerStatuses) + len(pod.Status.InitContainerStatuses)) * 8)
-	return restoreGrants(c, restoreAdmission(c, pod))
+	return restoreAnnotations(c, restoreGrants(c, restoreAdmission(c, pod)))
 }
 
 // ListCreationValues returns the values to retain because a commit has created object.

@@ -10,6 +10,7 @@ import (
 
 	"github.com/to-harbor/plimsoll/action"
 	"github.com/to-harbor/plimsoll/api"
+	"github.com/to-harbor/plimsoll/internal/base/feature"
 	"github.com/to-harbor/plimsoll/internal/engine/reachability"
 	"github.com/to-harbor/plimsoll/internal/source/kube/commit"
 )
@@ -90,7 +91,7 @@ func onPolicy[Object any](group, plural string, compile func(*Context, *Object) 
 		describeUnevaluatedPolicy(c, object.GetNamespace(), formatName(object), reachability.Ingress, reachability.Egress)
 	}
 	return Handler{Kind: kind, HandleFailure: handleFailure, HandleObject: func(c *Context, object commit.Object) {
-		compiled := newPolicyObject(kind, object, formatName(object))
+		compiled := newPolicyObject(c, kind, object, formatName(object))
 		if decoded, isValid := decodeCustomResource[Object](c, kind, object); isValid {
 			compiled.policies = compile(c, decoded)
 		} else {
@@ -107,8 +108,13 @@ func onPolicy[Object any](group, plural string, compile func(*Context, *Object) 
 	}}
 }
 
-func newPolicyObject(kind *commit.Kind, object metav1.Object, name string) *policyObject {
-	return &policyObject{kind: kind.String(), namespace: object.GetNamespace(), name: name, isPublic: object.GetAnnotations()[PublicAnnotation] == "true"}
+func newPolicyObject(c *Context, kind *commit.Kind, object metav1.Object, name string) *policyObject {
+	isPublic := object.GetAnnotations()[PublicAnnotation] == "true"
+	if isPublic && object.GetNamespace() != "" && c.Options.FeatureVersion.Has(feature.OperatorExemptions) && getOwner(c, object.GetNamespace()) != "" {
+		c.AddObjectGap("the annotation " + PublicAnnotation + " has no effect on a tenant's policy, which only an exception in the configuration exempts")
+		isPublic = false
+	}
+	return &policyObject{kind: kind.String(), namespace: object.GetNamespace(), name: name, isPublic: isPublic}
 }
 
 // describeUnevaluatedPolicy keeps the put_policy name, and publishes that its object has unknown rules for directions. namespace is

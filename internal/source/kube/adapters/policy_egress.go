@@ -9,6 +9,7 @@ import (
 
 	"github.com/to-harbor/plimsoll/action"
 	"github.com/to-harbor/plimsoll/api"
+	"github.com/to-harbor/plimsoll/internal/base/feature"
 	"github.com/to-harbor/plimsoll/internal/engine/reachability"
 	"github.com/to-harbor/plimsoll/internal/source/kube/commit"
 )
@@ -21,6 +22,9 @@ import (
 
 // maxOpenSenders bounds the open senders that a put_policy lists by name.
 const maxOpenSenders = 256
+
+// maxGrantCost bounds the work for one pass over a grant. That is about 300 peers.
+const maxGrantCost = 1 << 14
 
 const dnsPort = 53
 
@@ -67,12 +71,10 @@ type senderSummary struct {
 }
 
 var (
-	// labelledTenants and senders have each namespace of a tenant under the keys of listLabelKeys. senders is empty while
-	// confinedNamespaces is.
+	// labelledTenants and senders have each namespace of a tenant under the keys of listLabelKeys.
 	labelledTenants = NewIndex[tenantNamespace]("labelled tenants")
 	senders         = NewIndex[sender]("senders")
-	// confinedNamespaces has each confined namespace under its name. The empty key has a value while one is confined or has an
-	// unknown network.
+	// confinedNamespaces has each confined namespace under its name.
 	confinedNamespaces = NewIndex[struct{}]("confined namespaces")
 	// egressNamespaces has each namespace of a tenant under its name.
 	egressNamespaces = NewIndex[tenantNamespace]("namespaces with egress")
@@ -90,6 +92,7 @@ func init() {
 	register(Adapter{Name: "egress rules", Gate: orderedPoliciesGate, Handlers: []Handler{
 		OnFirstValue(senderQueries, answerSenderQuery),
 		OnObject(commit.Namespaces, publishSender),
+		OnCluster(publishListableSenders),
 		onNamespaceKey(OnFirstValue(egressNamespaces, evaluateEgress), nil),
 		OnObject(commit.Pods, func(c *Context, pod *corev1.Pod) {
 			if isReachable(pod) && !isFinished(pod) {
@@ -113,8 +116,16 @@ func formatSelector(selector action.Selector) string {
 	return string(text)
 }
 
+func (q senderQuery) formatKey() string {
+	return fmt.Sprint(formatSelector(q.selector), q.ignoresEgress, q.needsPods, q.needsNetwork)
+}
+
 func querySenders(c *Context, query senderQuery) senderSummary {
-	key := fmt.Sprint(formatSelector(query.selector), query.ignoresEgress, query.needsPods, query.needsNetwork)
+	// The answer to a selector without a required label scans all namespaces. The queries of pods are few, and shared.
+	if c.Kind != commit.Pods && !isUnconstrained(query.selector) && slices.Contains(listSelectorKeys(c.Options, query.selector), "") {
+		c.chargeSize(8 * bodyUnits)
+	}
+	key := query.formatKey()
 	senderQueries.Publish(c, key, query)
 	summary, _ := senderSummaries.Get(c, key)
 	return summary
@@ -178,15 +189,12 @@ func publishSender(c *Context, object *corev1.Namespace) {
 	}
 	isConfined := confinedNamespaces.Has(c, namespace.name)
 	hasUnknownNetwork := isNetworkUnknown(c, namespace.name)
-	if isConfined || hasUnknownNetwork {
-		confinedNamespaces.Publish(c, "", struct{}{})
-	}
-	if !confinedNamespaces.Has(c, "") {
-		return
-	}
 	published := sender{namespace, isConfined, !isConfined && populatedNamespaces.Has(c, namespace.name), hasUnknownNetwork}
 	for _, key := range keys {
 		senders.Publish(c, key, published)
+		if isConfined || hasUnknownNetwork {
+			confinedLabels.Publish(c, key, struct{}{})
+		}
 		for _, granted := range grants.List(c, key) {
 			if granted.sender.tenant == namespace.tenant {
 				continue
@@ -222,6 +230,13 @@ func publishGrants(c *Context, namespace tenantNamespace, policies []reachabilit
 	}
 	if len(named) < len(allowed) {
 		c.AddExampleGap("network-exposed and network-unprotected ignore egress rules for DNS, although they reach port 53 or pods with the label k8s-app=kube-dns in every namespace; senders", namespace.name)
+	}
+	// Each receiver evaluates the grant, at the cost of its own tenant. A wider one can only add this sender to a violation.
+	if named.ComputeCost() > maxGrantCost && c.Options.FeatureVersion.Has(feature.BoundedEgress) {
+		c.AddExampleGap("network-exposed takes very large egress rules to allow all pods and ports of the namespaces that they name; senders", namespace.name)
+		if named = named.Project(c, reachability.PeerNamespace); named.ComputeCost() > maxGrantCost {
+			return false
+		}
 	}
 	granted := grant{namespace, named.Reverse()}
 	for _, key := range slices.Compact(slices.Sorted(slices.Values(keys))) {
@@ -289,17 +304,17 @@ func selectSenders(c *Context, namespace string, allowed reachability.Region, re
 // listOpenSenders returns the open namespaces that selector matches, of other tenants than that of namespace. It returns false if
 // selector can stand for them, because it matches no confined one. needsNetwork is that of senderQuery.
 func listOpenSenders(c *Context, namespace string, selector action.Selector, needsNetwork bool) (names []string, hasConfined bool) {
-	if !confinedNamespaces.Has(c, "") {
-		return nil, false
-	}
 	// Where tenants are isolated at the sender, a new namespace is open until it gets its policy, which precedes its pods.
 	query := senderQuery{selector: selector, needsPods: confinedNamespaces.Has(c, namespace), needsNetwork: needsNetwork}
+	if !mayHaveConfinedSenders(c, query) {
+		return nil, false
+	}
 	owner, summary := getOwner(c, namespace), querySenders(c, query)
 	if owner == "" || !hasOtherTenant(summary.confinedTenants, owner) {
 		return nil, false
 	}
 	if len(summary.open) > maxOpenSenders {
-		c.AddExampleGap(fmt.Sprintf("network-exposed ignores egress rules where a policy admits over %d namespaces that have none; namespaces", maxOpenSenders), namespace)
+		c.AddExampleGap(openSendersGap+"; namespaces", namespace)
 		return nil, false
 	}
 	for _, open := range summary.open {

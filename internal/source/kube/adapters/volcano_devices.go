@@ -151,7 +151,21 @@ func chargeVolcanoClaim(c *Context, key string, uses []volcanoClaimUse) {
 		}
 		holder.Charges = append(holder.Charges, action.Charge{Family: action.FamilyQueue, Counter: formatVolcanoQueue(queue), Amounts: claim.amounts})
 	}
-	if len(claim.amounts) > 0 {
-		c.Emit(holder)
+	if len(claim.amounts) == 0 {
+		return
 	}
+	if holder.Pod == "" || !c.Options.FeatureVersion.Has(feature.RecordedClaimQueues) {
+		c.Emit(holder)
+		return
+	}
+	// Each commit says which record it replaces. A snapshot cannot, so the ledger then keeps the former queues too.
+	holder.Record = hashRecord(sets.List(queues))
+	c.Contribute(Contribution{Body: holder, Restate: func(previous Contribution, isOwnCommit bool) action.Body {
+		restated := *holder
+		restated.Existing = !isOwnCommit
+		if former, exists := previous.Body.(*action.PutCharges); exists {
+			restated.FormerRecord = former.Record
+		}
+		return &restated
+	}})
 }

@@ -98,6 +98,7 @@ func reduceWrite(event *auditv1.Event) *auditv1.Event {
 	target := event.ObjectRef
 	reduced := &auditv1.Event{
 		AuditID: types.UID(truncateText(string(event.AuditID))), StageTimestamp: event.StageTimestamp, Verb: event.Verb, User: reduceUser(&event.User),
+		Stage: event.Stage, ResponseStatus: &metav1.Status{Code: event.ResponseStatus.Code},
 		ObjectRef: &auditv1.ObjectReference{
 			Namespace: target.Namespace, APIGroup: target.APIGroup, Resource: target.Resource, Subresource: truncateText(target.Subresource), Name: truncateText(target.Name),
 		},

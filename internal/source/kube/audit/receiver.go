@@ -103,13 +103,16 @@ func NewReceiver(options Options) *Receiver {
 func (r *Receiver) Run(ctx context.Context) {
 	factory := metadatainformer.NewSharedInformerFactory(r.options.Client, 0)
 	defer factory.Shutdown()
-	var namespacesSynced cache.InformerSynced
 	for _, kind := range deletionKinds {
-		registration := r.registerKind(factory.ForResource(kind.Resource).Informer(), kind)
-		if kind == commit.Namespaces {
-			namespacesSynced = registration.HasSynced
+		if kind != commit.Namespaces {
+			r.registerKind(factory.ForResource(kind.Resource).Informer(), kind)
 		}
 	}
+	namespaces := newNamespaceInformer(r.options.Client)
+	namespacesSynced := r.registerKind(namespaces, commit.Namespaces).HasSynced
+	var group wait.Group
+	defer group.Wait()
+	group.StartWithContext(ctx, namespaces.RunWithContext)
 	factory.Start(ctx.Done())
 	r.hasSynced.Store(cache.WaitForCacheSync(ctx.Done(), namespacesSynced))
 	go wait.Until(func() {

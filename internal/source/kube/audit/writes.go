@@ -23,13 +23,28 @@ import (
 	"github.com/to-harbor/plimsoll/internal/source/kube/commit"
 )
 
+// decisionAnnotation has the result of a request's authorization.
+const decisionAnnotation = "authorization.k8s.io/decision"
+
 var writeVerbs = []string{"create", "update", "patch", "delete", "deletecollection"}
 
-// isWrite reports whether event is the successful end of a request that stores something.
+// isWrite reports whether event is the end of a request that has stored something, or may have.
 func isWrite(event *auditv1.Event) bool {
-	return event.Stage == auditv1.StageResponseComplete && slices.Contains(writeVerbs, event.Verb) &&
-		event.ResponseStatus != nil && event.ResponseStatus.Code >= http.StatusOK && event.ResponseStatus.Code < http.StatusMultipleChoices &&
+	return slices.Contains(writeVerbs, event.Verb) && (isSuccessful(event) || isOutcomeUnknown(event)) &&
 		event.ObjectRef != nil && event.ObjectRef.APIGroup != authorizationv1.GroupName && !isDryRun(event)
+}
+
+func isSuccessful(event *auditv1.Event) bool {
+	return event.Stage == auditv1.StageResponseComplete &&
+		event.ResponseStatus != nil && event.ResponseStatus.Code >= http.StatusOK && event.ResponseStatus.Code < http.StatusMultipleChoices
+}
+
+// isOutcomeUnknown reports a permitted request that timed out or failed within the API server, after which etcd can still commit it.
+// One that a webhook has failed never reached etcd.
+func isOutcomeUnknown(event *auditv1.Event) bool {
+	status := event.ResponseStatus
+	return (event.Stage == auditv1.StageResponseComplete || event.Stage == auditv1.StagePanic) && event.Annotations[decisionAnnotation] == "allow" &&
+		status != nil && (status.Code == http.StatusGatewayTimeout || status.Code == http.StatusInternalServerError && !strings.Contains(status.Message, "webhook"))
 }
 
 func isDeletion(event *auditv1.Event) bool { return strings.HasPrefix(event.Verb, "delete") }
@@ -60,7 +75,11 @@ func formatUser(event *auditv1.Event) string {
 func formatRequest(event *auditv1.Event) string {
 	target := event.ObjectRef
 	resource := schema.GroupResource{Group: target.APIGroup, Resource: target.Resource}.String()
-	return truncateText(strings.TrimSpace(event.Verb + " " + strings.TrimSuffix(resource+"/"+target.Subresource, "/") + " " + target.Name))
+	request := strings.TrimSpace(event.Verb + " " + strings.TrimSuffix(resource+"/"+target.Subresource, "/") + " " + target.Name)
+	if !isSuccessful(event) {
+		request += " (outcome unknown)"
+	}
+	return truncateText(request)
 }
 
 // formatWriteID includes the time, because a client can choose the audit ID of its request.
@@ -81,7 +100,7 @@ type writeChecker struct {
 	readError error
 }
 
-// findForeignWrite returns nil unless event, for which isWrite holds, certainly crossed tenants.
+// findForeignWrite returns nil unless event, for which isWrite holds, was certainly made across tenants.
 func (c *writeChecker) findForeignWrite(ctx context.Context, event *auditv1.Event) (*api.ForeignWrite, error) {
 	if event.ObjectRef.Namespace == "" {
 		return nil, nil

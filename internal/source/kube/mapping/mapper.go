@@ -181,8 +181,8 @@ func (m *Mapper) MapEvent(event commit.Event) []action.Action {
 	return parts
 }
 
-func (m *Mapper) peekValues(index *adapters.IndexID, key string) []any {
-	return m.findCell(cellKey{index, key}).listValues()
+func (g *graph) peekValues(index *adapters.IndexID, key string) []any {
+	return g.findCell(cellKey{index, key}).listValues()
 }
 
 // GetHistory returns what a Mapper that continues the work of m must start with.

@@ -1,13 +1,16 @@
 package mapping
 
 import (
+	"cmp"
 	"encoding/base64"
 	"encoding/binary"
 	"maps"
 	"slices"
+	"strings"
 
 	"github.com/zeebo/xxh3"
 
+	"github.com/to-harbor/plimsoll/internal/base/feature"
 	"github.com/to-harbor/plimsoll/internal/source/kube/adapters"
 )
 
@@ -87,8 +90,7 @@ func (r reader) GetRetainedValue(index *adapters.IndexID, key string) (value str
 func (g *graph) dropTransientValues() {
 	for hash, key := range g.retention.readKeys {
 		if key.index.IsTransient {
-			delete(g.retention.values, hash)
-			delete(g.retention.readKeys, hash)
+			g.retention.deleteValue(hash)
 			g.enqueueReaders(g.findCell(key), false)
 		}
 	}
@@ -119,31 +121,62 @@ func (g *graph) updateRetention() {
 }
 
 // dropRetainedValues reports whether it has dropped a value that has readers, and queues those. Values of earlier
-// commits take precedence.
+// commits take precedence, from feature.FairRetention only within a tenant.
 func (g *graph) dropRetainedValues() (hasQueuedReaders bool) {
 	table := &g.retention
 	if len(table.values) == 0 {
 		return false
 	}
-	hashes, byteCount := slices.Sorted(maps.Keys(table.values)), 0
+	hashes := slices.Sorted(maps.Keys(table.values))
+	var needed []uint64
+	var neededBytes int
 	for _, isNew := range []bool{false, true} {
 		for _, hash := range hashes {
 			if table.written[hash] != isNew {
 				continue
 			}
-			c, valueBytes := g.findCell(table.readKeys[hash]), len(table.values[hash])
-			isNeeded := c != nil && !c.hasValue() && c.valueReaderCount > 0
-			if isNeeded && valueBytes <= maxRetainedValueBytes && byteCount+retainedHeaderBytes+valueBytes <= maxRetainedBytes {
-				byteCount += retainedHeaderBytes + valueBytes
-				continue
-			}
-			delete(table.values, hash)
-			delete(table.readKeys, hash)
-			if isNeeded {
-				g.enqueueReaders(c, false)
-				hasQueuedReaders = true
+			if c := g.findCell(table.readKeys[hash]); c != nil && !c.hasValue() && c.valueReaderCount > 0 {
+				needed, neededBytes = append(needed, hash), neededBytes+retainedHeaderBytes+len(table.values[hash])
+			} else {
+				table.deleteValue(hash)
 			}
 		}
 	}
+	if neededBytes > maxRetainedBytes && g.options.FeatureVersion.Has(feature.FairRetention) {
+		g.interleaveTenants(needed)
+	}
+	var byteCount int
+	for _, hash := range needed {
+		if valueBytes := len(table.values[hash]); valueBytes <= maxRetainedValueBytes && byteCount+retainedHeaderBytes+valueBytes <= maxRetainedBytes {
+			byteCount += retainedHeaderBytes + valueBytes
+			continue
+		}
+		g.enqueueReaders(g.findCell(table.readKeys[hash]), false)
+		table.deleteValue(hash)
+		hasQueuedReaders = true
+	}
 	return hasQueuedReaders
+}
+
+func (t *retentionTable) deleteValue(hash uint64) {
+	delete(t.values, hash)
+	delete(t.readKeys, hash)
+}
+
+// interleaveTenants sorts the keys of values that have readers by the bytes that their tenant takes up to them.
+func (g *graph) interleaveTenants(hashes []uint64) {
+	table := &g.retention
+	tenantBytes, ranks := map[string]int{}, map[uint64]int{}
+	for _, hash := range hashes {
+		first := slices.MinFunc(g.findCell(table.readKeys[hash]).readers, func(a, b readerEntry) int {
+			return compareSubjects(g.subjects.values[a.subjectID], g.subjects.values[b.subjectID])
+		})
+		var payer string
+		if namespace, _, isNamespaced := strings.Cut(g.subjects.values[first.subjectID].name, "/"); isNamespaced {
+			payer = adapters.FormatPayer(g.peekValues, namespace)
+		}
+		tenantBytes[payer] += retainedHeaderBytes + len(table.values[hash])
+		ranks[hash] = tenantBytes[payer]
+	}
+	slices.SortStableFunc(hashes, func(a, b uint64) int { return cmp.Compare(ranks[a], ranks[b]) })
 }

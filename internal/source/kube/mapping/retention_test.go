@@ -2,6 +2,7 @@ package mapping_test
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 
@@ -47,4 +48,36 @@ func TestRetainedValuesAreBoundedAndKeepTheOldest(t *testing.T) {
 	}
 	require.Empty(t, mapper.GetHistory().Retained)
 	require.NotContains(t, fmt.Sprint(mapper.ListCoverageGaps()), "too many pods")
+}
+
+// resetPods resets the status of count running pods in the first of namespaces, and then of ten in each other one. It returns the
+// namespaces of those whose admission is not retained.
+func resetPods(count int, namespaces ...string) (dropped []string) {
+	store, mapper := kubetest.NewStore(), kubetest.NewMapper()
+	mapper.FinishLoading()
+	for _, namespace := range namespaces {
+		for index := range count {
+			for _, phase := range []corev1.PodPhase{corev1.PodRunning, corev1.PodPending} {
+				pod := kubetest.NewPod(namespace, fmt.Sprint(namespace, index), "1")
+				pod.Spec.NodeName, pod.Status = "a", corev1.PodStatus{Phase: phase}
+				mapper.MapEvent(store.CommitChange(watch.Modified, pod))
+			}
+		}
+		count = 10
+	}
+	for _, object := range mapper.ListObjects() {
+		if bind := object.(*action.Bind); bind.Tentative {
+			dropped = append(dropped, bind.Namespace)
+		}
+	}
+	return slices.Compact(dropped)
+}
+
+func TestOneTenantCannotFillTheRetainedValuesOfAnother(t *testing.T) {
+	require.Equal(t, []string{"acme"}, resetPods(200, "acme", "globex"))
+}
+
+func TestOpenBugRetainedValuesOfOneTenantAreDropped(t *testing.T) {
+	require.NotEmpty(t, resetPods(200, "acme"), "every value is retained, so the bug is fixed")
+	t.Skip("expected failure: the lease has no room for 200 values")
 }
