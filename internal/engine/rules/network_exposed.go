@@ -22,7 +22,7 @@ var _ = register(Rule{
 		Check: "the action's kind. After `put_policy`, the selector is too wide. After `put_namespace`, a namespace took a " +
 			"label that the selector trusts. In Kubernetes, the commit may instead have removed a deny rule, or widened the " +
 			"[sender's egress](kubernetes-checks.md#network-policies).",
-		Fix:    "select on a label that tenants cannot set, remove the label, or mark the policy as public.",
+		Fix:    "select on a label that tenants cannot set, remove the label, or add an exception for the policy.",
 		Clears: "when the policy admits no tenant.",
 	},
 })

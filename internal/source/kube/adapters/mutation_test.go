@@ -10,6 +10,8 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+	corev1 "k8s.io/api/core/v1"
+	networkingv1 "k8s.io/api/networking/v1"
 	"k8s.io/apimachinery/pkg/apis/meta/v1/unstructured"
 	"k8s.io/apimachinery/pkg/runtime"
 	"k8s.io/apimachinery/pkg/watch"
@@ -237,5 +239,39 @@ func TestMutatedObjectHasBoundedCostAndAffectsOnlyItself(t *testing.T) {
 		if seed.object.GetNamespace() != "" {
 			requireOtherTenantIsChecked(draws, c)
 		}
+	})
+}
+
+// FuzzParsersOfText puts one text into each annotation and selector that an adapter parses.
+func FuzzParsersOfText(f *testing.F) {
+	for _, seed := range []string{
+		"G0,NVIDIA,600,0:G1,NVIDIA,600,0:;", "G0,10,1000,100,NVIDIA-T4,0,true:", "0,1", "0.5", `!(has(a) && b in {'c'}) || d == "e"`, "^/a(/|$)(.*)",
+		`[{"name": "a/b\n", "ips": ["192.0.2.1"], "infiniband-guid": "1", "id": "G0", "count": 1}]`, `{"gpu": [{"minor": 0, "resources": {"koordinator.sh/gpu-core": "1"}}]}`,
+	} {
+		f.Add(seed)
+	}
+	f.Fuzz(func(t *testing.T, text string) {
+		c, annotations := kubetest.NewCluster(t), map[string]string{}
+		for _, key := range []string{
+			"hami.io/node-nvidia-register", "hami.io/vgpu-devices-allocated", "volcano.sh/node-vgpu-register", "volcano.sh/vgpu-ids-new", "volcano.sh/gpu-index",
+			"volcano.sh/gpu-unhealthy-ids", "scheduling.k8s.io/group-name", "gpu-fraction", "gpu-memory", "gpu-fraction-num-devices",
+			"scheduling.koordinator.sh/device-allocated", "scheduling.koordinator.sh/reservation-allocated",
+			"k8s.v1.cni.cncf.io/network-status", "k8s.v1.cni.cncf.io/networks", "k8s.ovn.org/pod-networks",
+		} {
+			annotations[key] = text
+		}
+		node, pod := kubetest.NewNode("a", "8"), kubetest.BindPod(kubetest.NewPod("acme", "web", "1"), "a")
+		node.Annotations, pod.Annotations, pod.Labels, pod.Status.Phase = annotations, annotations, map[string]string{"runai-gpu-group": "a"}, corev1.PodRunning
+		requests := kubetest.NewResources("nvidia.com/gpumem", "1", "volcano.sh/vgpu-number", "1", "volcano.sh/gpu-memory", "1", "koordinator.sh/gpu-core", "1")
+		maps.Copy(pod.Spec.Containers[0].Resources.Requests, requests)
+		maps.Copy(node.Status.Capacity, requests)
+		policy := kubetest.ParseObject(t, `{apiVersion: crd.projectcalico.org/v1, kind: NetworkPolicy, metadata: {namespace: acme, name: web}}`)
+		policy.(*unstructured.Unstructured).Object["spec"] = map[string]any{"selector": strings.ToValidUTF8(text, "?")}
+		ingress := kubetest.ParseObject(t, `{apiVersion: networking.k8s.io/v1, kind: Ingress, metadata: {namespace: acme, name: web}, spec: {rules: [{http: {paths: [{}]}}]}}`)
+		ingress.(*networkingv1.Ingress).Spec.Rules[0].HTTP.Paths[0].Path = text
+		for _, object := range []commit.Object{kubetest.NewNamespace("acme", "acme"), node, pod, policy, ingress} {
+			c.ApplyEvent(c.Store.CommitChange(watch.Modified, object))
+		}
+		require.NotContains(t, c.FormatCoverage(), "which is a bug")
 	})
 }
