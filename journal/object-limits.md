@@ -41,5 +41,3 @@ tenant, and the cell has one incident for each. One weakness remains: if another
 
 At feature versions 2 and 3, the actions, histories and snapshots of all verdict scripts equal those of 0.3.0, byte for byte. The policy oracles agree on 2,000 sets.
 3,000 seeded mutations were started; about 1,900 ran, and one found a gap's rule of over 512 bytes, from a tenant label that no API server accepts.
-
-COSTS

@@ -216,14 +216,14 @@ func (r *Receiver) FormatStatus() string {
 }
 
 func (r *Receiver) ServeHTTP(w http.ResponseWriter, request *http.Request) {
-	if code, err := r.receiveBatch(w, request); err != nil {
+	if code, err := r.receiveBatch(request); err != nil {
 		r.logError(err)
 		http.Error(w, err.Error(), code)
 	}
 }
 
 // receiveBatch returns the status code for its error.
-func (r *Receiver) receiveBatch(w http.ResponseWriter, request *http.Request) (int, error) {
+func (r *Receiver) receiveBatch(request *http.Request) (int, error) {
 	token, err := security.ReadSecretFile(r.options.TokenPath)
 	if err != nil {
 		r.logError(err)
