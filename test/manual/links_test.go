@@ -1,4 +1,4 @@
-// Package manual_test checks the links of the manual and the journal.
+// Package manual_test checks the links of the manual and the journal, and the list of known issues.
 package manual_test
 
 import (

@@ -28,7 +28,7 @@ func (f *fixture) takeState() (state *api.AuditReceiverState) {
 }
 
 // The cell's coverage therefore always says that events can be lost.
-func TestStreamWithADroppedWriteEqualsOneWithoutThatWrite(t *testing.T) {
+func TestOpenBugStreamWithADroppedWriteEqualsOneWithoutThatWrite(t *testing.T) {
 	runStream := func(namespaces []string, droppedIndex int) []api.AuditReport {
 		f := newFixture(t)
 		for index, namespace := range namespaces {
@@ -42,6 +42,7 @@ func TestStreamWithADroppedWriteEqualsOneWithoutThatWrite(t *testing.T) {
 	withForeignWrite := []string{"acme", "globex", "acme"}
 	require.Len(t, runStream(withForeignWrite, -1)[0].Writes, 1, "the write is reported if its event arrives")
 	require.Equal(t, runStream([]string{"acme", "acme"}, -1), runStream(withForeignWrite, 1))
+	t.Skip("expected failure: nothing reports the write whose event was dropped")
 }
 
 func TestCellLearnsOfAHeldWrite(t *testing.T) {

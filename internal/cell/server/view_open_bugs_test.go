@@ -1,0 +1,134 @@
+package server
+
+import (
+	"context"
+	"fmt"
+	"net/http"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/to-harbor/plimsoll/api"
+	"github.com/to-harbor/plimsoll/internal/config"
+	"github.com/to-harbor/plimsoll/internal/fleet"
+	"github.com/to-harbor/plimsoll/internal/fleet/limits"
+)
+
+// waitForViewText returns the first reply to a GET of path that contains expected. A view of a busy node can lack any part.
+func waitForViewText(t *testing.T, s *testServer, path, expected string, headers ...string) (body string) {
+	t.Helper()
+	require.EventuallyWithT(t, func(c *assert.CollectT) {
+		body = s.sendRequest("GET "+path, nil, headers...).body
+		require.Contains(c, body, expected)
+	}, time.Minute, 10*time.Millisecond)
+	return body
+}
+
+// startCellsAfterMove returns two cells. The cluster eu-1 has raised the alert eu-1:5 of acme in former, and has moved to owner.
+func startCellsAfterMove(t *testing.T) (former, owner *testServer) {
+	cells := startCells(t, 2)
+	cells[0].checkActions(t, twoTenants)
+	_, err := cells[0].client.MoveCluster(t.Context(), "eu-1", "c2")
+	require.NoError(t, err)
+	waitForViewText(t, cells[1], "/v1/incidents", "eu-1:5:node-overcommit")
+	return cells[0], cells[1]
+}
+
+func TestOpenBugConsoleIgnoresOtherCells(t *testing.T) {
+	former, owner := startCellsAfterMove(t)
+	waitForViewText(t, former, "/console/overview", "No cluster is being checked")
+	waitForViewText(t, former, "/console/alerts/eu-1:5", "This cell has no cluster named eu-1")
+	require.NotContains(t, waitForViewText(t, former, "/console/incidents/eu-1:5:node-overcommit", "owned by cell c2"), "/#/")
+	require.NotContains(t, waitForViewText(t, owner, "/console/alerts?cluster=eu-1", `id="alerts"`), "#/alerts/eu-1:5")
+
+	former.checkActions(t, `{"cluster":"eu-2","version":1,"put_node":{"name":"n"}}`)
+	waitForViewText(t, former, "/console/incidents?tenant=acme", "Nothing has that name")
+	require.EventuallyWithT(t, func(c *assert.CollectT) {
+		former.postActions(`{"cluster":"eu-2","version":1,"heartbeat":{}}`)
+		require.Contains(c, former.sendRequest("GET /console/overview", nil).body, `"banner healthy" role="status">1 cluster current. 0 open incidents.`)
+	}, time.Minute, 10*time.Millisecond)
+	t.Skip("expected failure: the former cell's console is green, and the owner's lacks the alert")
+}
+
+func refuseConnections(t *testing.T, s *testServer) {
+	require.NoError(t, s.Listener.Close())
+	s.Config.SetKeepAlivesEnabled(false)
+	s.CloseClientConnections()
+}
+
+// The summary of cell-unreachable has the first 300 bytes of this error.
+func TestOpenBugProbeErrorHasItsCauseAfterTheDigest(t *testing.T) {
+	cells := startCells(t, 2)
+	refuseConnections(t, cells[1])
+	require.EventuallyWithT(t, func(c *assert.CollectT) {
+		ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+		defer cancel()
+		_, err := cells[0].handler.fleetView.GetReport(ctx, "c2", &fleet.Digest{})
+		require.ErrorContains(c, err, strings.Repeat("A", 200))
+	}, 20*time.Second, 10*time.Millisecond)
+	t.Skip("expected failure: the URL fills the summary")
+}
+
+func TestOpenBugFleetStatusOmitsAMovedCluster(t *testing.T) {
+	former, owner := startCellsAfterMove(t)
+	refuseConnections(t, owner)
+	require.NotContains(t, waitForViewText(t, former, "/v1/fleet/status", string(api.ReasonCellUnreachable)), `"cluster":"eu-1"`)
+	t.Skip("expected failure: the status does not list eu-1 as unchecked")
+}
+
+// collectUsage reads the cells at different times, as this test does.
+func TestOpenBugLimitReadsWithinDuringAMove(t *testing.T) {
+	cells := startCells(t, 2)
+	cells[0].checkActions(t, twoTenants)
+	waitForUsage := func(index, expectedClusterCount int) (report limits.CellReport) {
+		require.EventuallyWithT(t, func(c *assert.CollectT) {
+			usage, err := cells[index].handler.readUsage(t.Context())
+			require.NoError(c, err)
+			require.Len(c, usage.Clusters, expectedClusterCount)
+			report.Usage = usage
+		}, time.Minute, 10*time.Millisecond)
+		return report
+	}
+	waitForUsage(0, 1)
+	targetReport := waitForUsage(1, 0)
+	_, err := cells[0].client.MoveCluster(t.Context(), "eu-1", "c2")
+	require.NoError(t, err)
+	parsed, err := config.Read(strings.NewReader("fleet_limits: [{name: cpus, limit: 1, resource: cpu}]"))
+	require.NoError(t, err)
+	require.Equal(t, api.LimitWithin, limits.BuildStatus(&parsed.FleetLimits[0], []limits.CellReport{waitForUsage(0, 0), targetReport}).State)
+	t.Skip("expected failure: acme holds 2 of 1 in a cluster that is in neither report")
+}
+
+func TestOpenBugTenantSeesItsOwnHolderAsTheLargest(t *testing.T) {
+	f := startScopedFleet(t)
+	body := waitForViewText(t, f.cells[0], "/console/overview?cluster=eu-1&node=shared-node", "3 holders, the largest:", "Authorization", "Bearer "+f.secrets["birch"])
+	require.Regexp(t, `the largest: [^;<]*birch-pod\b`, body)
+	t.Skip("expected failure: the view calls the tenant's own holder the largest")
+}
+
+func TestOpenBugMistypedFilters(t *testing.T) {
+	s := startServer(t, Options{})
+	s.checkActions(t, twoTenants)
+	holdersPath := "/console/holders?cluster=eu-1&at=" + s.node.GetCellTime().UTC().Format(time.RFC3339Nano)
+	waitForViewText(t, s, holdersPath+"&node=typo", "has no node named")
+	require.NotContains(t, waitForViewText(t, s, holdersPath+"&pool=typo", "The ledger has no holder there"), "named &#34;typo")
+	requireReply(t, s.sendRequest("GET /console/incidents?rule=typo", nil), http.StatusBadRequest, `"error"`)
+	t.Skip("expected failure: an unknown pool gets no warning, and an unknown rule no page")
+}
+
+func TestOpenBugLargeStormMatchesEveryNode(t *testing.T) {
+	s := startServer(t, Options{})
+	var nodes, binds []string
+	for index := range 1290 {
+		nodes = append(nodes, fmt.Sprintf(`{"put_node":{"name":"n%d","capacity":{"cpu":1}}}`, index))
+		binds = append(binds, fmt.Sprintf(`{"bind":{"pod":"p%[1]d","namespace":"a","node":"n%[1]d","requests":{"cpu":2}}}`, index))
+	}
+	for index, changes := range [][]string{nodes, binds} {
+		s.checkActions(t, fmt.Sprintf(`{"cluster":"eu-1","version":%d,"transaction":{"changes":[%s]}}`, index+1, strings.Join(changes, ",")))
+	}
+	waitForViewText(t, s, "/v1/incidents?cluster=eu-1&node=healthy", "eu-1:2:node-overcommit")
+	t.Skip("expected failure: the filter selects an incident that does not involve the node")
+}

@@ -1,0 +1,175 @@
+package cells_test
+
+import (
+	"encoding/json"
+	"fmt"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/to-harbor/plimsoll/action"
+	"github.com/to-harbor/plimsoll/api"
+	"github.com/to-harbor/plimsoll/client"
+	"github.com/to-harbor/plimsoll/internal/cell/localcell"
+	"github.com/to-harbor/plimsoll/internal/response"
+	"github.com/to-harbor/plimsoll/internal/security/securitytest"
+	"github.com/to-harbor/plimsoll/test/harness"
+)
+
+// checkBodies sends bodies as the versions of epoch from firstVersion on, and waits for the last verdict.
+func checkBodies(t *testing.T, operator *client.Client, epoch string, firstVersion int64, bodies ...string) {
+	t.Helper()
+	var lines []byte
+	for offset, body := range bodies {
+		lines = fmt.Appendf(lines, `{"cluster":%q,"version":%d,%s}`+"\n", epoch, firstVersion+int64(offset), body)
+	}
+	actions, err := action.ParseJSONLines(lines)
+	require.NoError(t, err)
+	require.NoError(t, operator.Send(t.Context(), actions))
+	lastVersion := actions[len(actions)-1].Version
+	harness.WaitUntil(t, func(c *assert.CollectT) {
+		verdicts, err := operator.Verdicts(t.Context(), epoch, lastVersion, lastVersion)
+		require.NoError(c, err)
+		require.Len(c, verdicts, 1)
+	})
+}
+
+// waitForOutput repeats a command until it succeeds, because a node that has just started has no checkpoint to export.
+func waitForOutput(t *testing.T, cell *localcell.Cell, arguments ...string) (output []byte) {
+	t.Helper()
+	harness.WaitUntil(t, func(c *assert.CollectT) {
+		var err error
+		output, err = exec.CommandContext(t.Context(), harness.Binary, append(arguments, cell.ClientArguments()...)...).Output()
+		require.NoError(c, err)
+	})
+	return output
+}
+
+func formatGPUNode(name string) string {
+	return fmt.Sprintf(`"put_node":{"name":%q,"capacity":{"gpu":8}}`, name)
+}
+
+func formatGPUPod(pod, namespace, node string, gpuCount int) string {
+	return fmt.Sprintf(`"bind":{"pod":%q,"namespace":%q,"node":%q,"requests":{"gpu":%d}}`, pod, namespace, node, gpuCount)
+}
+
+func joinBodies(bodies []string) string { return "[{" + strings.Join(bodies, "},{") + "}]" }
+
+func TestOpenBugIncidentReport(t *testing.T) {
+	cell, operator := harness.StartCell(t, localcell.Options{NodeCount: 1})
+	readReport := func(t *testing.T, id string, expectedAlertCount int, isActive bool) (report response.Report) {
+		harness.WaitUntil(t, func(c *assert.CollectT) {
+			incident, err := operator.Incident(t.Context(), id)
+			require.NoError(c, err)
+			require.Equal(c, expectedAlertCount, incident.AlertCount)
+			require.Equal(c, isActive, incident.ActiveCount > 0)
+		})
+		require.NoError(t, json.Unmarshal(waitForOutput(t, cell, "incidents", "report", id, "--output=json"), &report))
+		require.NotEmpty(t, report.Exposures)
+		return report
+	}
+	// Version 5 over-commits the node n.
+	breach := []string{
+		`"put_namespace":{"name":"a","tenant":"acme"}`, `"put_namespace":{"name":"g","tenant":"globex"}`,
+		formatGPUNode("n"), formatGPUPod("legal", "g", "n", 6), formatGPUPod("excess", "a", "n", 4),
+	}
+	t.Run("one action breaks many subjects", func(t *testing.T) {
+		var nodes, binds, unbinds []string
+		for _, node := range strings.Split("abcdefgh", "") {
+			nodes, binds = append(nodes, formatGPUNode(node)), append(binds, formatGPUPod(node, "a", node, 9))
+			unbinds = append(unbinds, fmt.Sprintf(`"unbind":{"pod":%q}`, node))
+		}
+		checkBodies(t, operator, "many", 1, slices.Concat(nodes, []string{`"transaction":{"changes":` + joinBodies(binds) + "}"}, unbinds)...)
+		report := readReport(t, "many:9:node-overcommit", 1, false)
+		require.Len(t, report.Exposures, 4)
+		require.Empty(t, report.Limitations)
+		t.Skip("expected failure: the report omits 4 of 8 nodes without saying so")
+	})
+	t.Run("second incident of a node", func(t *testing.T) {
+		checkBodies(t, operator, "second", 1, append(breach, `"put_namespace":{"name":"i","tenant":"initech"}`)...)
+		checkBodies(t, operator, "second", 7, `"time":"2020-01-01T00:00:00Z",`+formatGPUPod("late", "i", "n", 1))
+		timeline := readReport(t, "second:7:node-overcommit", 1, true).Timeline
+		require.Equal(t, []response.EventType{response.EventAlerted, response.EventBegan}, []response.EventType{timeline[0].Type, timeline[1].Type})
+		t.Skip("expected failure: the condition begins after its alert")
+	})
+	t.Run("repair in the next epoch", func(t *testing.T) {
+		checkBodies(t, operator, "epochs", 1, breach...)
+		checkBodies(t, operator, "epochs@2", 1, `"snapshot":{"objects":`+joinBodies(breach)+"}", `"unbind":{"pod":"excess"}`)
+		for _, exposure := range readReport(t, "epochs:5:node-overcommit", 1, false).Exposures {
+			require.Zero(t, exposure.Until)
+		}
+		t.Skip("expected failure: no exposure has an end")
+	})
+	t.Run("growth of a pod raises an alert", func(t *testing.T) {
+		checkBodies(t, operator, "growth", 1, append(breach, formatGPUPod("legal", "g", "n", 8))...)
+		exposures := readReport(t, "growth:5:node-overcommit", 2, true).Exposures
+		last := exposures[len(exposures)-1]
+		require.Equal(t, []any{"globex", "6", false}, []any{last.Tenant, last.Charge, last.IsOffender})
+		t.Skip("expected failure: the pod stays a victim with its former charge")
+	})
+}
+
+func TestOpenBugOwnerOmitsTheHistoryOfAMovedCluster(t *testing.T) {
+	const incidentID = "eu-1:2:node-overcommit"
+	fleet, operator := startFleet(t, regions[:2], localcell.Options{NodeCount: 1})
+	former, owner := fleet.Cells[0], fleet.Cells[1]
+	runCommand(t, former, 0, "config", "apply", harness.WriteFile(t, "config.yaml", "incidents: {resolve_after: 1s}"))
+	checkBodies(t, operator, "eu-1", 1, formatGPUNode("n"), formatGPUPod("excess", "a", "n", 9), `"unbind":{"pod":"excess"}`)
+	harness.WaitUntil(t, func(c *assert.CollectT) {
+		require.NoError(c, operator.Send(t.Context(), []action.Action{{Cluster: "eu-1", Version: 3, Body: &action.Heartbeat{}}}))
+		incident, err := operator.Incident(t.Context(), incidentID)
+		require.NoError(c, err)
+		require.NotEmpty(c, incident.Resolution)
+	})
+	moveCluster(t, operator, "eu-1", "america")
+	require.Contains(t, runCommand(t, former, 0, "alerts", "--cluster", "eu-1"), "eu-1:2")
+	require.NotContains(t, runCommand(t, owner, 0, "alerts", "--cluster", "eu-1"), "eu-1:2")
+	require.NotContains(t, runCommand(t, owner, 0, "incidents", "--resolved", "--cluster", "eu-1"), incidentID)
+	require.Contains(t, runCommand(t, owner, 2, "incidents", "report", incidentID), "404")
+	t.Skip("expected failure: the owner lists neither the alert nor the resolved incident")
+}
+
+func TestOpenBugConfigTestPassesALostWindow(t *testing.T) {
+	cell, operator := harness.StartCell(t, localcell.Options{NodeCount: 1})
+	checkBodies(t, operator, "eu-1", 1, formatGPUNode("n"))
+	checkBodies(t, operator, "eu-1", 5, `"prev_version":1,"snapshot":{}`)
+	exportPath := filepath.Join(t.TempDir(), "export.jsonl")
+	waitForOutput(t, cell, "export", "--cluster", "eu-1", exportPath)
+	harness.RunCommand(t, 3, "check", exportPath)
+	harness.RunCommand(t, 0, "config", "test", harness.WriteFile(t, "config.yaml", "{}"), "--export", exportPath)
+	t.Skip("expected failure: the exit code is 0 instead of 3")
+}
+
+func TestOpenBugTokenWithManyGroupsIsRefused(t *testing.T) {
+	cell, operator := harness.StartCell(t, localcell.Options{NodeCount: 1, Secure: true})
+	provider := harness.AddProvider(t, cell, operator)
+	readStatus := func(groupCount int) error {
+		groups := append(slices.Repeat([]string{"CN=team-0001,OU=Groups,OU=Engineering,DC=example,DC=com"}, groupCount), "sre")
+		token := provider.SignToken(securitytest.Claims{"aud": securitytest.ClientID, "sub": "ada", "groups": groups})
+		_, err := operator.Status(client.WithToken(t.Context(), token))
+		return err
+	}
+	require.NoError(t, readStatus(10))
+	// The node closes the connection after this reply, so an attempt can also end with a reset.
+	harness.WaitUntil(t, func(c *assert.CollectT) { require.ErrorContains(c, readStatus(600), "431") })
+	t.Skip("expected failure: a valid ID token exceeds the limit of headers")
+}
+
+func TestOpenBugUsageSucceedsWithoutTheTimeOfARemovedCell(t *testing.T) {
+	fleet, operator := startFleet(t, []api.Cell{{Name: "a", Default: true}, {Name: "b"}}, localcell.Options{NodeCount: 1})
+	checkBodies(t, operator, "eu-1", 1, `"put_namespace":{"name":"a","tenant":"acme"}`, formatGPUNode("n"))
+	moveCluster(t, operator, "eu-1", "b")
+	checkBodies(t, operator, "eu-1", 3, formatGPUPod("p", "a", "n", 1))
+	checkBodies(t, operator, "eu-1", 4, `"unbind":{"pod":"p"}`)
+	runCommand(t, fleet.Cells[0], 0, "cells", "drain", "b")
+	fleet.Cells[1].Kill()
+	output := runCommand(t, fleet.Cells[0], 0, "usage", "--tenant=acme", "--since=1h")
+	require.Regexp(t, "removed.cell", output)
+	require.NotContains(t, output, "gpu")
+	t.Skip("expected failure: usage omits the pod, and exits with 0")
+}
