@@ -136,7 +136,7 @@ func (c *archivedCell) createInstance() {
 }
 
 func (c *archivedCell) startService(name string, environment platform.Platform, peers map[string]string) replicatest.Node {
-	options, member := c.options, &fleetMember{}
+	options, member := c.options, &fleetMember{getRecoveryCount: func() uint64 { return 0 }}
 	options.Name, options.Peers, options.Logger = name, peers, options.Logger.With("node", name)
 	options.OnFailure = func(err error) { c.t.Fatalf("%s failed at %v: %v", name, c.world.GetElapsed(), err) }
 	isClosed := new(bool)
