@@ -2,11 +2,11 @@ package main
 
 import (
 	"fmt"
-	"os"
 	"strings"
 
 	"github.com/spf13/cobra"
 
+	"github.com/to-harbor/plimsoll/internal/base/textfile"
 	"github.com/to-harbor/plimsoll/internal/security"
 )
 
@@ -50,7 +50,7 @@ func readOptionalFile(path string) (string, error) {
 	if path == "" {
 		return "", nil
 	}
-	content, err := os.ReadFile(path)
+	content, err := textfile.Read(path)
 	text := strings.TrimSpace(string(content))
 	if err == nil && text == "" {
 		err = fmt.Errorf("%s is empty", path)

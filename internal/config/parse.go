@@ -6,8 +6,10 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"reflect"
 
-	strictjson "sigs.k8s.io/json"
+	"github.com/to-harbor/plimsoll/internal/base/strictyaml"
+	"github.com/to-harbor/plimsoll/internal/base/textfile"
 )
 
 // MaxBytes is the size limit of a configuration file.
@@ -36,12 +38,18 @@ func Read(input io.Reader) (*Config, error) {
 	if len(data) > MaxBytes {
 		return nil, fmt.Errorf("the configuration is larger than the limit of %d MiB", MaxBytes>>20)
 	}
-	converted, err := convertToJSON(data)
+	if data, err = textfile.Decode(data); err != nil {
+		return nil, err
+	}
+	converted, err := strictyaml.ConvertToJSON(data, reflect.TypeFor[Config](), strictyaml.Options{CheckValue: checkValue})
 	if err := cmp.Or(err, checkCharacters(data), checkCharacters(converted)); err != nil {
 		return nil, err
 	}
+	if converted == nil { // It would silently remove every receiver.
+		return nil, errors.New("the configuration is empty: write {} for the defaults")
+	}
 	parsed := new(Config)
-	if err := unmarshalStrict(converted, parsed); err != nil {
+	if err := strictyaml.UnmarshalJSON(converted, parsed); err != nil {
 		return nil, err
 	}
 	return parsed, parsed.Validate()
@@ -56,9 +64,4 @@ func checkCharacters(document []byte) error {
 		}
 	}
 	return nil
-}
-
-func unmarshalStrict(data []byte, target any) error {
-	strictErrors, err := strictjson.UnmarshalStrict(data, target)
-	return errors.Join(append(strictErrors, err)...)
 }

@@ -6,6 +6,8 @@ import (
 	"strings"
 
 	"k8s.io/apimachinery/pkg/api/resource"
+
+	"github.com/to-harbor/plimsoll/internal/base/strictyaml"
 )
 
 // maxQuantityBytes bounds the time that resource.ParseQuantity takes.
@@ -46,7 +48,7 @@ func (p *PinnedLimit) UnmarshalJSON(data []byte) error {
 		plainFields
 		Limit json.RawMessage `json:"limit"`
 	}
-	err := unmarshalStrict(data, &decoded)
+	err := strictyaml.UnmarshalJSON(data, &decoded)
 	*p = PinnedLimit(decoded.plainFields)
 	p.Limit.Set(-1)
 	if err == nil && decoded.Limit != nil {

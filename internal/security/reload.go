@@ -4,10 +4,11 @@ import (
 	"bytes"
 	"context"
 	"log/slog"
-	"os"
 	"slices"
 	"sync/atomic"
 	"time"
+
+	"github.com/to-harbor/plimsoll/internal/base/textfile"
 )
 
 const reloadInterval = time.Second
@@ -26,7 +27,7 @@ func (w *watchedFiles[T]) reload() (bool, error) {
 	contents := make([][]byte, len(w.paths))
 	for i, path := range w.paths {
 		var err error
-		if contents[i], err = os.ReadFile(path); err != nil {
+		if contents[i], err = textfile.Read(path); err != nil {
 			return false, err
 		}
 	}

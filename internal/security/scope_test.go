@@ -8,8 +8,7 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
-
-	"github.com/to-harbor/plimsoll/internal/base/strictyaml"
+	"sigs.k8s.io/yaml"
 )
 
 func TestTokenExpiresWithoutAReload(t *testing.T) {
@@ -45,7 +44,7 @@ func TestPreviousReleaseCannotDecodeALimitedToken(t *testing.T) {
 				Clusters           []string
 			}
 		}
-		if err = strictyaml.Unmarshal(content, &previous); expectedError == "" {
+		if err = yaml.UnmarshalStrict(content, &previous); expectedError == "" {
 			require.NoError(t, err)
 		} else {
 			require.ErrorContains(t, err, expectedError)

@@ -65,11 +65,20 @@ func (a *ServiceAccount) listSigners() ([]string, error) {
 
 // validateServiceAccounts refuses two clusters with a common key, since either could sign the other's tokens.
 func validateServiceAccounts(accounts []ServiceAccount, usedAudiences map[string]bool) error {
-	clusterBySigner := map[string]string{}
+	clusterBySigner, fetchingClusterByIssuer := map[string]string{}, map[string]string{}
+	for _, account := range accounts {
+		if account.Keys == "" {
+			fetchingClusterByIssuer[account.Issuer] = account.Cluster
+		}
+	}
 	for index, account := range accounts {
 		signers, err := account.listSigners()
 		if err == nil && usedAudiences[account.GetAudience()] {
 			err = fmt.Errorf("audience %q is already in use", account.GetAudience())
+		}
+		// Stored keys can be among those that their issuer publishes.
+		if other := cmp.Or(fetchingClusterByIssuer[account.Issuer], account.Cluster); err == nil && other != account.Cluster && account.Keys != "" {
+			err = fmt.Errorf("cluster %s fetches its keys from the issuer of cluster %s, so they can have the same keys: bind both with their keys", other, account.Cluster)
 		}
 		for _, signer := range signers {
 			if other := cmp.Or(clusterBySigner[signer], account.Cluster); other != account.Cluster {

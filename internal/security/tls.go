@@ -7,9 +7,10 @@ import (
 	"crypto/x509"
 	"errors"
 	"fmt"
-	"os"
 	"sync"
 	"time"
+
+	"github.com/to-harbor/plimsoll/internal/base/textfile"
 )
 
 // CertificateFiles names the PEM files of one node.
@@ -141,7 +142,7 @@ func (i *NodeIdentity) Authorities() *x509.CertPool { return i.value.Load().auth
 
 // LoadClientTLS returns a client configuration that trusts only the authorities in the PEM file at path.
 func LoadClientTLS(path string) (*tls.Config, error) {
-	content, err := os.ReadFile(path)
+	content, err := textfile.Read(path)
 	if err != nil {
 		return nil, err
 	}

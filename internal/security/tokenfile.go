@@ -12,10 +12,9 @@ import (
 	"strings"
 
 	"go.yaml.in/yaml/v3"
-	"golang.org/x/text/encoding/unicode"
-	"golang.org/x/text/transform"
 
 	"github.com/to-harbor/plimsoll/internal/base/strictyaml"
+	"github.com/to-harbor/plimsoll/internal/base/textfile"
 )
 
 // secretPrefix lets secret scanners recognize a leaked token.
@@ -91,15 +90,12 @@ func RevokeToken(path, name string) error {
 
 // ReadSecretFile returns the secret in the file at path, without surrounding white space.
 func ReadSecretFile(path string) (string, error) {
-	content, err := os.ReadFile(path)
+	content, err := textfile.Read(path)
 	if err != nil {
 		if strings.HasPrefix(path, secretPrefix) {
 			return "", errors.New("expected the path of a file that contains a token, not the token itself")
 		}
 		return "", err
-	}
-	if content, _, err = transform.Bytes(unicode.BOMOverride(transform.Nop), content); err != nil {
-		return "", fmt.Errorf("decode %s: %w", path, err)
 	}
 	fields := strings.Fields(string(content))
 	if len(fields) != 1 {
@@ -110,7 +106,7 @@ func ReadSecretFile(path string) (string, error) {
 
 func parseTokenFile(path string, content []byte) (*TokenFile, error) {
 	var file TokenFile
-	err := strictyaml.Unmarshal(content, &file)
+	err := strictyaml.Unmarshal(content, &file, strictyaml.Options{})
 	if err == nil {
 		err = file.validate()
 	}

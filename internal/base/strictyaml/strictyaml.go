@@ -1,41 +1,52 @@
-// Package strictyaml decodes YAML files whose values are names and Booleans.
+// Package strictyaml decodes the YAML 1.2 and JSON files that people write. It refuses whatever it would otherwise drop
+// or reinterpret: unknown and repeated fields, later documents, tags and blank values.
 package strictyaml
 
 import (
-	"slices"
-	"strings"
+	"encoding/json"
+	"errors"
+	"reflect"
 
 	"go.yaml.in/yaml/v3"
-	jsonyaml "sigs.k8s.io/yaml"
+	strictjson "sigs.k8s.io/json"
 )
 
-// Unmarshal decodes content by the JSON tags of target, and refuses unknown and repeated fields. Each scalar keeps its
-// text unless it is null or under one of booleanKeys. YAML would read the names 007, 1.10 and no as 7, 1.1 and false.
-func Unmarshal(content []byte, target any, booleanKeys ...string) error {
-	var document yaml.Node
-	if err := yaml.Unmarshal(content, &document); err != nil || document.IsZero() {
-		return err
-	}
-	quoteScalars(&document, booleanKeys)
-	quoted, err := yaml.Marshal(&document)
-	if err != nil {
-		return err
-	}
-	return jsonyaml.UnmarshalStrict(quoted, target)
+// Options has the rules that differ between file formats.
+type Options struct {
+	// NullableKeys lists the fields that may be null. The top-level fields always may.
+	NullableKeys []string
+	// CheckValue, unless it is nil, can refuse the value node of the field key, whose type is target.
+	CheckValue func(key string, node *yaml.Node, target reflect.Type) error
 }
 
-func quoteScalars(node *yaml.Node, booleanKeys []string) {
-	switch {
-	case node.Kind != yaml.ScalarNode || node.ShortTag() == "!!merge":
-	case node.ShortTag() == "!!null":
-		node.Value = "null" // In a flow mapping, the encoder writes an empty value as a string.
-	default:
-		node.Tag, node.Style = "!!str", yaml.DoubleQuotedStyle
+// Unmarshal decodes content by the JSON tags of target, which is a pointer. Content without a document leaves target unchanged.
+func Unmarshal(content []byte, target any, options Options) error {
+	converted, err := ConvertToJSON(content, reflect.TypeOf(target), options)
+	if converted == nil {
+		return err
 	}
-	for index, child := range node.Content {
-		isMappingValue := node.Kind == yaml.MappingNode && index%2 == 1
-		if !isMappingValue || !slices.Contains(booleanKeys, strings.ToLower(node.Content[index-1].Value)) {
-			quoteScalars(child, booleanKeys)
-		}
+	return UnmarshalJSON(converted, target)
+}
+
+// ConvertToJSON returns content as JSON for a value of type target, or nil if content has no document.
+func ConvertToJSON(content []byte, target reflect.Type, options Options) ([]byte, error) {
+	root, err := parseDocument(content)
+	if root == nil {
+		return nil, err
 	}
+	expansion := expansionCheck{maxByteCount: max(minExpansionLimit, 4*len(content)), openAliases: map[*yaml.Node]bool{}}
+	if err := expansion.checkNode(root); err != nil {
+		return nil, err
+	}
+	value, err := options.convertValue(root, fieldPath{key: "the document"}, target)
+	if err != nil {
+		return nil, err
+	}
+	return json.Marshal(value)
+}
+
+// UnmarshalJSON is json.Unmarshal, except that field names are case-sensitive, and an unknown or repeated one is an error.
+func UnmarshalJSON(data []byte, target any) error {
+	strictErrors, err := strictjson.UnmarshalStrict(data, target)
+	return errors.Join(append(strictErrors, err)...)
 }

@@ -23,7 +23,7 @@ func ReadFile(path string) (api.CellMap, error) {
 	var file struct {
 		Cells []api.Cell `json:"cells"`
 	}
-	if err = strictyaml.Unmarshal(content, &file, "default", "shared"); err == nil {
+	if err = strictyaml.Unmarshal(content, &file, strictyaml.Options{NullableKeys: []string{"clusters"}}); err == nil {
 		err = ValidateCells(file.Cells)
 	}
 	if err == nil && slices.ContainsFunc(file.Cells, func(cell api.Cell) bool { return cell.State != api.CellActive }) {

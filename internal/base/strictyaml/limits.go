@@ -1,4 +1,4 @@
-package config
+package strictyaml
 
 import (
 	"fmt"
@@ -7,22 +7,22 @@ import (
 )
 
 const (
-	// maxExpandedBytes bounds the keys and values of a document whose aliases are replaced by their anchors.
-	maxExpandedBytes = 4 * MaxBytes
-	// maxMappingKeys bounds the time of the decoder, which compares each pair of a mapping's keys.
+	// minExpansionLimit is the lowest bound on the keys and values of a document whose aliases are replaced by their anchors.
+	minExpansionLimit = 4 << 20
+	// maxMappingKeys bounds the time of a YAML decoder, which compares each pair of a mapping's keys.
 	maxMappingKeys = 4096
 )
 
 // expansionCheck refuses a document that would take much memory or time to decode.
 type expansionCheck struct {
-	byteCount int
+	byteCount, maxByteCount int
 	// openAliases has the aliases that are being expanded.
 	openAliases map[*yaml.Node]bool
 }
 
 func (c *expansionCheck) checkNode(node *yaml.Node) error {
-	if c.byteCount += len(node.Value) + 1; c.byteCount > maxExpandedBytes {
-		return fmt.Errorf("line %d: aliases expand the configuration beyond the limit of %d MiB", node.Line, maxExpandedBytes>>20)
+	if c.byteCount += len(node.Value) + 1; c.byteCount > c.maxByteCount {
+		return fmt.Errorf("line %d: aliases expand the document beyond the limit of %d MiB", node.Line, c.maxByteCount>>20)
 	}
 	switch node.Kind {
 	case yaml.AliasNode:
@@ -45,11 +45,14 @@ func (c *expansionCheck) checkNode(node *yaml.Node) error {
 	return nil
 }
 
-// checkKeys reports only the first repeated key. The decoder would build an error for each pair of them.
+// checkKeys reports the first key that is repeated or not a scalar.
 func checkKeys(mapping *yaml.Node) error {
 	lineByKey := map[string]int{}
 	for index := 0; index < len(mapping.Content); index += 2 {
-		key := mapping.Content[index]
+		key := resolveAlias(mapping.Content[index])
+		if key.Kind != yaml.ScalarNode {
+			return fmt.Errorf("line %d: a mapping key must be a scalar", key.Line)
+		}
 		if line, isRepeated := lineByKey[key.Value]; isRepeated {
 			return fmt.Errorf("line %d: mapping key %.100q already defined at line %d", key.Line, key.Value, line)
 		}
