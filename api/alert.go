@@ -66,6 +66,21 @@ type OmittedEvidence struct {
 	Condition ConditionKey `json:"condition,omitempty"`
 	// Nodes has those of the nodes of the rule's subjects that its evidence does not name.
 	Nodes NodeList `json:"nodes,omitempty"`
+	// Tenants lists, sorted, the first MaxAlertTenants of the tenants that those subjects affect, and AffectsNoTenant is set
+	// if there is none. An alert from before feature version 4 has neither.
+	Tenants         []string `json:"tenants,omitempty"`
+	AffectsNoTenant bool     `json:"affects_no_tenant,omitempty"`
+}
+
+// StatesTenants reports whether o says which tenants its subjects affect.
+func (o *OmittedEvidence) StatesTenants() bool { return len(o.Tenants) > 0 || o.AffectsNoTenant }
+
+// ListOmittedTenants returns the tenants that the subjects of omitted, which is an item of a, can affect.
+func (a *Alert) ListOmittedTenants(omitted *OmittedEvidence) []string {
+	if omitted.StatesTenants() {
+		return omitted.Tenants
+	}
+	return a.Tenants
 }
 
 // Subject identifies what is in a rule's condition. Only the fields that identify it are set.
@@ -117,7 +132,7 @@ type Evidence struct {
 	Node string `json:"node,omitempty"`
 	// Nodes is set if several are involved, as for the pods of one workload.
 	Nodes NodeList `json:"nodes,omitempty"`
-	// Tenants lists the tenants involved, sorted.
+	// Tenants lists the tenants involved, sorted. In an alert of one breach, Alert.Tenants can have further ones.
 	Tenants []string      `json:"tenants,omitempty"`
 	Counter *CounterUsage `json:"counter,omitempty"`
 	// Holders lists the largest of the HolderCount holders, largest first.

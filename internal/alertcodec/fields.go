@@ -151,8 +151,20 @@ func visitOmittedEvidence(c Coder, omitted *api.OmittedEvidence) {
 	VisitInteger(c, required("count"), &omitted.Count)
 	c.VisitText(optional("condition"), (*string)(&omitted.Condition))
 	c.visitNames(optional("nodes"), (*[]string)(&omitted.Nodes), omitted.Condition)
+	if _, isEarlierForm := c.(coderWithoutOmittedTenants); !isEarlierForm {
+		c.visitNames(optional("tenants"), &omitted.Tenants, "")
+		c.VisitFlag(optional("affects_no_tenant"), &omitted.AffectsNoTenant)
+	}
 	c.endObject()
 }
+
+type coderWithoutOmittedTenants struct{ Coder }
+
+// SkipOmittedTenants returns a Coder for the binary form of feature version 3, in which omitted evidence has no tenants.
+func SkipOmittedTenants(c Coder) Coder { return coderWithoutOmittedTenants{c} }
+
+// minKeyedTenants is the length from which the tenants of evidence are written as a difference from the previous list.
+const minKeyedTenants = 16
 
 func visitEvidence(c Coder, evidence *api.Evidence) {
 	c.beginObject(elementField, true)
@@ -163,7 +175,11 @@ func visitEvidence(c Coder, evidence *api.Evidence) {
 	c.VisitText(optional("change"), &evidence.Change)
 	c.VisitText(optional("node"), &evidence.Node)
 	c.visitNames(optional("nodes"), (*[]string)(&evidence.Nodes), "")
-	c.visitNames(optional("tenants"), &evidence.Tenants, "")
+	var tenantsKey api.ConditionKey
+	if len(evidence.Tenants) >= minKeyedTenants {
+		tenantsKey = evidence.Condition
+	}
+	c.visitNames(optional("tenants"), &evidence.Tenants, tenantsKey)
 	visitPointer(c, "counter", &evidence.Counter, visitCounterFields)
 	visitList(c, optional("holders"), &evidence.Holders, visitHolder)
 	VisitInteger(c, optional("holder_count"), &evidence.HolderCount)

@@ -34,7 +34,7 @@ const (
 // breach is a record whose members have one scope, and that is in no cluster's lists yet.
 type breach struct {
 	*Record
-	// victims are the tenants of its own evidence. Record.Tenants also has those of the rest of its alert.
+	// victims are the tenants that an incident must have to cover it. Record.Tenants can have further ones.
 	victims []string
 	delay   time.Duration
 	start   instant

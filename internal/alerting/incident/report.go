@@ -11,6 +11,7 @@ import (
 	"github.com/to-harbor/plimsoll/action"
 	"github.com/to-harbor/plimsoll/api"
 	"github.com/to-harbor/plimsoll/internal/alerting/display"
+	"github.com/to-harbor/plimsoll/internal/base/feature"
 	"github.com/to-harbor/plimsoll/internal/config"
 	"github.com/to-harbor/plimsoll/internal/engine/ledger"
 	"github.com/to-harbor/plimsoll/internal/engine/rules"
@@ -45,14 +46,18 @@ func newActivationReport(epoch string, activation *ledger.Activation) report {
 
 // listBreaches returns one breach for each scope of reported that pages.
 func (s *State) listBreaches(reported report) (breaches []breach) {
-	addMember := func(violated api.Rule, member Member, memberScope scope, victims []string, nodes api.NodeList) {
+	// Otherwise each breach has all tenants of the alert.
+	hasOwnTenants := s.hasFeature(feature.BreachTenants) && !hasOneScope(reported.Alert)
+	addMember := func(violated api.Rule, member Member, memberScope scope, victims []string, nodes api.NodeList) *Record {
 		member.setActive(member.Condition != "", s.Time)
 		key := memberScope.hash()
 		index := slices.IndexFunc(breaches, func(other breach) bool { return other.scope == key })
 		if index < 0 {
 			index = len(breaches)
 			breaches = append(breaches, s.newBreach(reported, violated))
-			breaches[index].scope = key
+			if breaches[index].scope = key; !hasOwnTenants {
+				breaches[index].AddTenants(reported.Tenants)
+			}
 			if member.Subject == (api.Subject{}) { // Its own scope can differ from the guessed one.
 				breaches[index].scope = new(member.getScope()).hash()
 			}
@@ -72,6 +77,11 @@ func (s *State) listBreaches(reported report) (breaches []breach) {
 		}
 		breaches[index].AddTenants(victims)
 		breaches[index].addNodes(nodes...)
+		return breaches[index].Record
+	}
+	var unattributed []string
+	if hasOwnTenants {
+		unattributed = rules.ListUnattributedTenants(reported.Alert)
 	}
 	for index := range reported.Evidence {
 		if evidence := &reported.Evidence[index]; s.isPaged(reported, evidence.Rule) {
@@ -80,7 +90,14 @@ func (s *State) listBreaches(reported report) (breaches []breach) {
 				Condition: evidence.Condition, Summary: display.Escape(evidence.Summary),
 			}}
 			member.setTenants(listSubjectTenants(reported.Alert, evidence))
-			addMember(evidence.Rule, member, member.getScope(), listVictims(evidence), evidence.Nodes)
+			if !hasOwnTenants {
+				addMember(evidence.Rule, member, member.getScope(), listVictims(evidence), evidence.Nodes)
+				continue
+			}
+			record := addMember(evidence.Rule, member, member.getScope(), listNamedVictims(evidence), evidence.Nodes)
+			if record.AddTenants(evidence.Tenants); len(unattributed) > 0 { // The alert was raised before the activation of the gate.
+				record.AddTenants(rules.ListRuleTenants(reported.Alert, evidence.Rule))
+			}
 		}
 	}
 	for _, omitted := range reported.OmittedEvidence {
@@ -92,7 +109,9 @@ func (s *State) listBreaches(reported report) (breaches []breach) {
 			if hasOneScope(reported.Alert) {
 				member.Node = cmp.Or(reported.Evidence[0].Node, reported.Evidence[0].Subject.Node)
 			}
-			addMember(omitted.Rule, member, guessOmittedScope(reported, member.Rule, breaches), nil, omitted.Nodes)
+			if record := addMember(omitted.Rule, member, guessOmittedScope(reported, member.Rule, breaches), nil, omitted.Nodes); hasOwnTenants {
+				record.AddTenants(reported.ListOmittedTenants(&omitted))
+			}
 		}
 	}
 	return breaches
@@ -103,6 +122,20 @@ func listVictims(evidence *api.Evidence) []string {
 		return evidence.Tenants
 	}
 	return append(slices.Clip(evidence.Tenants), evidence.Subject.Tenant)
+}
+
+// listNamedVictims is listVictims without the small holders of a counter, so that each new one does not page again.
+func listNamedVictims(evidence *api.Evidence) []string {
+	if evidence.Counter == nil || evidence.HolderCount <= len(evidence.Holders) {
+		return listVictims(evidence)
+	}
+	named := api.Evidence{Subject: evidence.Subject}
+	for index := range evidence.Holders {
+		if tenant := evidence.Holders[index].Tenant; tenant != "" {
+			named.Tenants = append(named.Tenants, tenant)
+		}
+	}
+	return listVictims(&named)
 }
 
 // listSubjectTenants returns the tenants of alert that belong to evidence, and not only to its other subjects.
@@ -116,16 +149,7 @@ func listSubjectTenants(alert *api.Alert, evidence *api.Evidence) []string {
 
 // hasOneScope reports whether all subjects of alert are certain to be one breach, as the counters of a binding's node are.
 func hasOneScope(alert *api.Alert) bool {
-	getScope := func(evidence *api.Evidence) scope {
-		return (&Member{IncidentSubject: api.IncidentSubject{Rule: evidence.Rule, Subject: evidence.Subject}}).getScope()
-	}
-	for index := 1; index < len(alert.Evidence); index++ {
-		other, first := &alert.Evidence[index], &alert.Evidence[0]
-		if other.Rule != first.Rule || getScope(other) != getScope(first) {
-			return false
-		}
-	}
-	return len(alert.Evidence) > 0 && (len(alert.OmittedEvidence) == 0 || alert.Kind == action.KindBind.String())
+	return rules.IsOneBreach(alert.Evidence) && (len(alert.OmittedEvidence) == 0 || alert.Kind == action.KindBind.String())
 }
 
 // setTenants keeps no long list, which each of a storm's members would repeat.
@@ -180,7 +204,6 @@ func (s *State) newBreach(reported report, name api.Rule) breach {
 		Cluster: reported.Cluster, Rule: name, Actor: reported.Actor, Severity: severity,
 		FirstAlertID: reported.ID, LastAlertID: reported.ID, UpdatedAt: s.Time,
 	}}
-	record.AddTenants(reported.Tenants)
 	if reported.ID != "" {
 		record.AlertCount = 1
 	}

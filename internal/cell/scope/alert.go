@@ -27,8 +27,19 @@ func (s *Scope) SelectAlert(alert api.Alert) (api.Alert, bool) {
 	alert.Tenants = s.addOmittedTenants(alert.Tenants)
 	tenants := append(slices.Clone(alert.Tenants), alert.Tenant)
 	for _, evidence := range alert.Evidence {
+		evidence.Tenants = s.addOmittedTenants(evidence.Tenants)
 		if reduced := s.reduceEvidence(evidence, alert.Tenant); len(reduced.Tenants) > 0 || selected.Tenant != "" {
 			selected.Evidence, tenants = append(selected.Evidence, reduced), append(tenants, reduced.Tenants...)
+		}
+	}
+	for _, omitted := range alert.OmittedEvidence {
+		reduced := s.reduceEvidence(api.Evidence{Rule: omitted.Rule, Tenants: s.addOmittedTenants(omitted.Tenants)}, "")
+		if _, hasOthers := s.selectTenants(omitted.Tenants); !hasOthers {
+			reduced.Nodes = omitted.Nodes
+		}
+		isListed := slices.ContainsFunc(selected.Evidence, func(listed api.Evidence) bool { return listed.Rule == omitted.Rule })
+		if len(reduced.Tenants) > 0 && (!isListed || len(reduced.Nodes) > 0) {
+			selected.Evidence = append(selected.Evidence, reduced)
 		}
 	}
 	if selected.Tenants, _ = s.selectTenants(tenants); len(selected.Tenants) == 0 || !s.CoversCluster(alert.Cluster) {
@@ -53,16 +64,23 @@ func (s *Scope) addOmittedTenants(listed []string) []string {
 	return slices.Concat(listed, selectItems(s.Tenants, func(own string) (string, bool) { return own, api.MayOmitTenant(listed, own) }))
 }
 
-// inferEvidence is for a covered tenant that only alert.Tenants names: it is not among the largest holders, or is in an omitted subject.
+// inferEvidence is for a covered tenant that only alert.Tenants names, as one that is not among the largest holders of the only breach.
 func (s *Scope) inferEvidence(alert *api.Alert) (inferred []api.Evidence) {
-	if isOneBreach(alert) {
-		for _, evidence := range alert.Evidence {
+	incomplete, omitted := rules.SelectIncompleteEvidence(alert)
+	if rules.IsOneBreach(incomplete) && len(omitted) == 0 && (alert.OmittedEvidenceCount == 0 || len(alert.OmittedEvidence) > 0) {
+		for _, evidence := range incomplete {
 			evidence.Tenants = slices.Concat(evidence.Tenants, alert.Tenants)
 			inferred = append(inferred, s.reduceEvidence(evidence, alert.Tenant))
 		}
 		return inferred
 	}
-	names := alert.Rules
+	names := slices.DeleteFunc(slices.Clone(alert.Rules), func(rule api.Rule) bool {
+		return !slices.ContainsFunc(incomplete, func(item api.Evidence) bool { return item.Rule == rule }) &&
+			!slices.ContainsFunc(omitted, func(item api.OmittedEvidence) bool { return item.Rule == rule })
+	})
+	if len(names) == 0 {
+		names = alert.Rules
+	}
 	if len(names) > 1 { // Some of them may concern only other tenants.
 		names = reduceNames(names, reduceRule)
 	}
@@ -70,18 +88,6 @@ func (s *Scope) inferEvidence(alert *api.Alert) (inferred []api.Evidence) {
 		inferred = append(inferred, s.reduceEvidence(api.Evidence{Rule: rule, Tenants: alert.Tenants}, ""))
 	}
 	return inferred
-}
-
-// isOneBreach reports whether alert lists all its subjects, and they belong to one incident, as the counters of a node do.
-func isOneBreach(alert *api.Alert) bool {
-	if len(alert.Evidence) == 0 || alert.OmittedEvidenceCount > 0 {
-		return false
-	}
-	first := alert.Evidence[0]
-	rule := rules.Find(first.Rule)
-	return rule != nil && !slices.ContainsFunc(alert.Evidence, func(other api.Evidence) bool {
-		return other.Rule != first.Rule || rule.GetIncidentSubject(other.Subject) != rule.GetIncidentSubject(first.Subject)
-	})
 }
 
 func (s *Scope) selectFleetAlert(line api.FleetAlert) (api.FleetAlert, bool) {
@@ -130,9 +136,10 @@ func (s *Scope) reduceEvidence(evidence api.Evidence, actingTenant string) api.E
 	reduced.Tenants, hasOthers = s.selectTenants(tenants)
 	isExclusive := len(reduced.Tenants) > 0 && !hasOthers && (actingTenant == "" || s.CoversTenant(actingTenant))
 	reduced.Subject = s.reduceSubject(evidence.Subject, isExclusive)
-	if reduced.Subject == evidence.Subject {
-		reduced.Node = evidence.Node
-	} else if rules.Find(evidence.Rule) != nil {
+	if reduced.Subject == evidence.Subject || len(reduced.Tenants) > 0 {
+		reduced.Node, reduced.Nodes = evidence.Node, evidence.Nodes
+	}
+	if reduced.Subject != evidence.Subject && rules.Find(evidence.Rule) != nil {
 		reduced.Condition = rules.NewConditionKey(evidence.Rule, evidence.Subject) // A reader can no longer derive it.
 	}
 	reduced.Summary = describeSubject(evidence.Rule, reduced.Subject)
@@ -152,7 +159,7 @@ func (s *Scope) reduceEvidence(evidence api.Evidence, actingTenant string) api.E
 func (s *Scope) reduceSubject(subject api.Subject, isExclusive bool) api.Subject {
 	switch {
 	case subject.Tenant != "" && !s.CoversTenant(subject.Tenant):
-		return api.Subject{}
+		return api.Subject{Node: subject.GetNode()}
 	case isExclusive:
 		return subject
 	case subject.Tenant != "":

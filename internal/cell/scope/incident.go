@@ -1,6 +1,7 @@
 package scope
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/to-harbor/plimsoll/api"
@@ -40,7 +41,7 @@ func (s *Scope) SelectIncident(incident api.Incident) (api.Incident, bool) {
 		subject := s.reduceSubject(listed.Subject, false)
 		if subject != (api.Subject{}) && (subject.Tenant != "" || !isCollection) {
 			selected.Subjects = append(selected.Subjects, api.IncidentSubject{
-				Rule: listed.Rule, Subject: subject, Node: subject.Node, Active: listed.Active, Summary: display.Escape(describeSubject(listed.Rule, subject)),
+				Rule: listed.Rule, Subject: subject, Node: cmp.Or(listed.Node, subject.Node), Active: listed.Active, Summary: display.Escape(describeSubject(listed.Rule, subject)),
 			})
 		}
 	}

@@ -10,8 +10,12 @@ import (
 	"github.com/to-harbor/plimsoll/internal/engine/ledger"
 )
 
-// compactMarker starts the binary form of Documents. JSON never starts with it.
-const compactMarker = 0
+// The markers that start the binary forms of Documents. JSON never starts with one.
+const (
+	compactMarker = 0
+	// breachTenantsMarker starts the form of feature.BreachTenants.
+	breachTenantsMarker = 1
+)
 
 // noField is passed to the binary coders, which ignore the names of fields.
 var noField alertcodec.Field
@@ -25,23 +29,30 @@ func (d *Documents) encodeDocuments(version feature.Version) []byte {
 	if !rest.isEmpty() {
 		restJSON = string(mustEncode(json.Marshal(new(rest))))
 	}
-	return alertcodec.AppendBinary([]byte{compactMarker}, func(c alertcodec.Coder) { d.visit(c, &restJSON) })
+	marker := byte(compactMarker)
+	if version.Has(feature.BreachTenants) {
+		marker = breachTenantsMarker
+	}
+	return alertcodec.AppendBinary([]byte{marker}, func(c alertcodec.Coder) { d.visit(c, marker, &restJSON) })
 }
 
 // decodeDocuments requires that data is not empty.
 func (d *Documents) decodeDocuments(data []byte) error {
-	if data[0] != compactMarker {
+	if data[0] != compactMarker && data[0] != breachTenantsMarker {
 		return json.Unmarshal(data, d)
 	}
 	var restJSON string
-	if err := alertcodec.DecodeBinary(data[1:], func(c alertcodec.Coder) { d.visit(c, &restJSON) }); err != nil || restJSON == "" {
+	if err := alertcodec.DecodeBinary(data[1:], func(c alertcodec.Coder) { d.visit(c, data[0], &restJSON) }); err != nil || restJSON == "" {
 		return err
 	}
 	return json.Unmarshal([]byte(restJSON), d)
 }
 
 // visit visits the lists that a storm has in every result, and the JSON of the other fields.
-func (d *Documents) visit(c alertcodec.Coder, restJSON *string) {
+func (d *Documents) visit(c alertcodec.Coder, marker byte, restJSON *string) {
+	if marker == compactMarker {
+		c = alertcodec.SkipOmittedTenants(c)
+	}
 	alertcodec.VisitList(c, &d.Alerts, alertcodec.VisitAlert)
 	alertcodec.VisitList(c, &d.Activations, visitActivation)
 	alertcodec.VisitList(c, &d.Cleared, visitCleared)

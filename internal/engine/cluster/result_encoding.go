@@ -179,7 +179,7 @@ func (r *Result) MeasureBytes() int {
 
 func measureEvidence(items []api.Evidence, omitted []api.OmittedEvidence) (size int) {
 	for index := range omitted {
-		size += measureStrings(omitted[index].Nodes...)
+		size += measureStrings(omitted[index].Nodes...) + measureStrings(omitted[index].Tenants...)
 	}
 	for index := range items {
 		item := &items[index]

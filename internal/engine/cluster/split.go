@@ -15,13 +15,23 @@ const (
 	evidenceWeight = 8 << 10
 )
 
-func weighConditions(evidence []api.Evidence, tenants []string) int {
-	return len(evidence)*evidenceWeight + measureStrings(tenants...)
+func weighConditions(evidence []api.Evidence, omitted []api.OmittedEvidence, tenants []string, hasBreachTenants bool) int {
+	weight := len(evidence)*evidenceWeight + measureStrings(tenants...)
+	if !hasBreachTenants {
+		return weight
+	}
+	for index := range evidence {
+		weight += measureStrings(evidence[index].Tenants...)
+	}
+	for index := range omitted {
+		weight += measureStrings(omitted[index].Tenants...)
+	}
+	return weight
 }
 
 // splitHead removes and returns the first events of o, if those reach maxStepWeight and further alerts or activations
 // follow. The two outcomes in sequence mean the same as the original.
-func (o *Outcome) splitHead() (head Outcome, isSplit bool) {
+func (o *Outcome) splitHead(hasBreachTenants bool) (head Outcome, isSplit bool) {
 	weight := 0
 	for index := range o.Epochs {
 		epoch := &o.Epochs[index]
@@ -33,11 +43,11 @@ func (o *Outcome) splitHead() (head Outcome, isSplit bool) {
 			previousWeight := weight
 			if isAlertNext {
 				version = alerts[0].Version
-				weight += weighConditions(alerts[0].Evidence, alerts[0].Tenants)
+				weight += weighConditions(alerts[0].Evidence, alerts[0].OmittedEvidence, alerts[0].Tenants, hasBreachTenants)
 				alerts = alerts[1:]
 			} else {
 				version = activations[0].Version
-				weight += weighConditions(activations[0].Evidence, activations[0].Tenants)
+				weight += weighConditions(activations[0].Evidence, activations[0].OmittedEvidence, activations[0].Tenants, hasBreachTenants)
 				activations = activations[1:]
 			}
 			if previousWeight >= maxStepWeight && lastVersion != 0 && version > lastVersion {

@@ -8,6 +8,7 @@ import (
 
 	"github.com/to-harbor/plimsoll/action"
 	"github.com/to-harbor/plimsoll/internal/base/codec"
+	"github.com/to-harbor/plimsoll/internal/base/feature"
 	"github.com/to-harbor/plimsoll/internal/base/invariants"
 	"github.com/to-harbor/plimsoll/internal/engine/chain"
 )
@@ -38,7 +39,8 @@ func (c *Cluster) runStep(results []Result) ([]Result, error) {
 	}
 	c.reportChanges(outcome)
 	index := c.state.Position.Index
-	for head, isSplit := outcome.splitHead(); isSplit; head, isSplit = outcome.splitHead() {
+	hasBreachTenants := c.hasFeature(feature.BreachTenants)
+	for head, isSplit := outcome.splitHead(hasBreachTenants); isSplit; head, isSplit = outcome.splitHead(hasBreachTenants) {
 		results = append(results, c.finishStep(&head, index))
 	}
 	if c.findDrainingEpoch() == nil {

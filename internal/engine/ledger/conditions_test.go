@@ -224,7 +224,7 @@ func TestOmittedSubjectsClearWithTheirGroup(t *testing.T) {
 	s := newScript(t)
 	alert := s.requireRules(`"bind":{"pod":"p1","namespace":"batch","node":"node1","claims":["a","b","c","d","e","f"]}`, api.RuleUnallocatedClaim)
 	group := rules.NewConditionKey(api.RuleUnallocatedClaim, api.Subject{})
-	require.Equal(t, []api.OmittedEvidence{{Rule: api.RuleUnallocatedClaim, Count: 2, Condition: group}}, alert.OmittedEvidence)
+	require.Equal(t, []api.OmittedEvidence{{Rule: api.RuleUnallocatedClaim, Count: 2, Condition: group, AffectsNoTenant: true}}, alert.OmittedEvidence)
 	s.requireSafe(`"bind":{"pod":"p1","namespace":"batch","node":"node1","claims":["f"]}`)
 	require.Len(t, s.listClearedKeys(), 4)
 	require.NotContains(t, s.listClearedKeys(), group)

@@ -8,6 +8,7 @@ import (
 
 	"github.com/to-harbor/plimsoll/action"
 	"github.com/to-harbor/plimsoll/api"
+	"github.com/to-harbor/plimsoll/internal/base/feature"
 	"github.com/to-harbor/plimsoll/internal/base/invariants"
 	"github.com/to-harbor/plimsoll/internal/engine/ledger/batch"
 	"github.com/to-harbor/plimsoll/internal/engine/ledger/store"
@@ -241,10 +242,11 @@ func (s *step) selectRevealed(summaries []*summary) []*summary {
 	}
 	for _, current := range summaries {
 		current.counts = []conditionCount{{current.rule, counts[getRuleIndex(current.rule)]}}
-		current.evidence = slices.DeleteFunc(current.evidence, func(evidence api.Evidence) bool {
-			onset := s.revealed[rules.NewConditionID(current.rule, evidence.Subject)]
-			return onset == nil || selectOnsetKind(onset.uncertainty) != kind
-		})
+		for index := len(current.evidence) - 1; index >= 0; index-- {
+			if onset := s.revealed[rules.NewConditionID(current.rule, current.evidence[index].Subject)]; onset == nil || selectOnsetKind(onset.uncertainty) != kind {
+				current.removeEvidence(index, !s.context.Settings.Has(feature.BreachTenants))
+			}
+		}
 	}
 	return slices.DeleteFunc(summaries, func(current *summary) bool { return current.counts[0].count == 0 })
 }
@@ -252,10 +254,11 @@ func (s *step) selectRevealed(summaries []*summary) []*summary {
 // combineSummaries names the conditions of summaries. It returns them as the fields that an Activation shares with an
 // alert, and the summary of the first of the most severe.
 func (s *step) combineSummaries(summaries []*summary) (combined Activation, text string) {
-	summaryIndex, tenants := -1, summaries[0].ensureTenants()
-	defer tenants.release()
+	summaryIndex, hasBreachTenants := -1, s.context.Settings.Has(feature.BreachTenants)
+	// A storm's alerts have one breach each, and would only repeat their own list of tenants.
+	isOneBreach := len(summaries) == 1 && summaries[0].countSubjects() == len(summaries[0].evidence) && rules.IsOneBreach(summaries[0].evidence)
+	var tenants *tenantBuffer
 	for _, current := range summaries {
-		current.moveTenants(tenants)
 		severity := s.context.Settings.GetSeverity(current.rule)
 		if combined.Severity == "" || severity == api.SeverityCritical && combined.Severity != severity {
 			combined.Severity = severity
@@ -267,27 +270,39 @@ func (s *step) combineSummaries(summaries []*summary) (combined Activation, text
 			evidence := &current.evidence[index]
 			evidence.Condition = s.nameCondition(rules.NewConditionID(current.rule, evidence.Subject))
 			current.addCount(current.rule.GetConditionRule(&evidence.Subject), -1)
-			tenants.names = append(tenants.names, evidence.Tenants...)
+			affected := current.evidenceTenants[index]
+			if affected.names = append(affected.names, evidence.Tenants...); hasBreachTenants && !isOneBreach {
+				evidence.Tenants = affected.listDetached(s.tenantLists, "evidence "+evidence.Condition)
+			}
+			moveTenants(&tenants, &current.evidenceTenants[index])
 		}
 		combined.Evidence = appendOrTake(combined.Evidence, current.evidence)
 		slices.SortFunc(current.counts, func(a, b conditionCount) int { return cmp.Compare(a.rule.Name, b.rule.Name) })
+		omittedOffset := len(combined.OmittedEvidence)
 		for _, omitted := range current.counts {
-			if omitted.count > 0 {
-				combined.OmittedEvidence = append(combined.OmittedEvidence,
-					api.OmittedEvidence{Rule: current.rule.Name, Count: omitted.count, Condition: s.nameGroup(omitted.rule), Nodes: current.listOmittedNodes()})
+			if omitted.count <= 0 {
+				continue
 			}
+			item := api.OmittedEvidence{Rule: current.rule.Name, Count: omitted.count, Condition: s.nameGroup(omitted.rule), Nodes: current.listOmittedNodes()}
+			if hasBreachTenants {
+				item.Tenants = current.omittedTenants.listDetached(nil, "")
+				item.AffectsNoTenant = len(item.Tenants) == 0
+			}
+			combined.OmittedEvidence = append(combined.OmittedEvidence, item)
+		}
+		if !hasBreachTenants || len(combined.OmittedEvidence) > omittedOffset {
+			moveTenants(&tenants, &current.omittedTenants)
 		}
 	}
 	var condition api.ConditionKey
 	if len(combined.Evidence) > 0 {
 		condition = combined.Evidence[0].Condition
 	}
-	var isDetached bool
-	if combined.Tenants, isDetached = s.tenantLists.copyTenants(condition, limitTenants(tenants.names)); isDetached {
-		DetachEvidence(combined.Evidence, nil)
-	} else {
-		DetachEvidence(combined.Evidence, combined.Tenants)
+	if tenants != nil {
+		combined.Tenants = tenants.listDetached(s.tenantLists, condition)
+		tenants.release()
 	}
+	DetachEvidence(combined.Evidence, nil)
 	if summaryIndex >= 0 {
 		text = combined.Evidence[summaryIndex].Summary
 	}

@@ -22,9 +22,11 @@ type summary struct {
 	evidence []api.Evidence
 	// counts has the number of all subjects, by the rule of their condition.
 	counts []conditionCount
-	// tenants is nil until the first subject, and after combineSummaries.
-	tenants *tenantBuffer
-	nodes   []string
+	// evidenceTenants has the tenants that each item of evidence affects.
+	evidenceTenants [maxSubjectsPerRule]*tenantBuffer
+	// omittedTenants has those of the other subjects. It is nil until the first of them.
+	omittedTenants *tenantBuffer
+	nodes          []string
 }
 
 // summaryKind says how the subjects of a summary are reported. Those of one action are merged in this order.
@@ -50,66 +52,71 @@ func (s *summary) addCount(conditionRule *rules.Rule, count int) {
 	s.counts[index].count += count
 }
 
+func (s *summary) countSubjects() (count int) {
+	for _, counted := range s.counts {
+		count += counted.count
+	}
+	return count
+}
+
 // addSubject counts a subject. If it is among the first, addSubject returns its evidence for the caller to complete.
 func (s *summary) addSubject(subject api.Subject, view rules.View) *api.Evidence {
 	s.addCount(s.rule.GetConditionRule(&subject), 1)
-	tenants := s.ensureTenants()
-	if tenants.names = view.AppendTenants(append(tenants.names, subject.Tenant)); len(tenants.names) > 4*api.MaxAlertTenants {
-		tenants.compact()
-	}
+	tenants := tenantBuffers.Get().(*tenantBuffer)
+	tenants.names = view.AppendTenants(append(tenants.names, subject.Tenant))
 	evidence := newEvidence(s.rule, subject)
 	if s.nodes = appendNodes(s.nodes, s.rule, view, &evidence); len(s.nodes) > 4*api.MaxListedNodes {
 		s.nodes = api.NewNodeList(s.nodes)
 	}
-	return s.insertEvidence(evidence)
+	return s.insertEvidence(evidence, tenants)
 }
 
-func (s *summary) ensureTenants() *tenantBuffer {
-	if s.tenants == nil {
-		s.tenants = tenantBuffers.Get().(*tenantBuffer)
+// removeEvidence removes an item. Its tenants stay among the omitted ones if keepsTenants is set.
+func (s *summary) removeEvidence(index int, keepsTenants bool) {
+	if keepsTenants {
+		moveTenants(&s.omittedTenants, &s.evidenceTenants[index])
+	} else {
+		s.evidenceTenants[index].release()
 	}
-	return s.tenants
-}
-
-// moveTenants adds the tenants to target, and releases their buffer unless it is target.
-func (s *summary) moveTenants(target *tenantBuffer) {
-	if s.tenants != nil && s.tenants != target {
-		target.names = append(target.names, s.tenants.names...)
-		s.tenants.release()
-	}
-	s.tenants = nil
+	s.evidence = slices.Delete(s.evidence, index, index+1)
+	_ = slices.Delete(s.evidenceTenants[:], index, index+1) // It shifts the array in place.
 }
 
 func newEvidence(rule *rules.Rule, subject api.Subject) api.Evidence {
 	return api.Evidence{Rule: rule.Name, Subject: subject, Node: subject.Node}
 }
 
-// insertEvidence returns the stored evidence, or nil if its subject is present or not among the first.
-func (s *summary) insertEvidence(evidence api.Evidence) *api.Evidence {
+// insertEvidence returns the stored evidence, or nil if its subject is present or not among the first. It takes over tenants.
+func (s *summary) insertEvidence(evidence api.Evidence, tenants *tenantBuffer) *api.Evidence {
 	index := 0
 	for ; index < len(s.evidence); index++ {
 		if order := rules.CompareSubjects(&evidence.Subject, &s.evidence[index].Subject); order == 0 {
+			moveTenants(&s.evidenceTenants[index], &tenants)
 			return nil
 		} else if order < 0 {
 			break
 		}
 	}
 	if index == maxSubjectsPerRule {
+		moveTenants(&s.omittedTenants, &tenants)
 		return nil
 	}
+	moveTenants(&s.omittedTenants, &s.evidenceTenants[maxSubjectsPerRule-1])
+	copy(s.evidenceTenants[index+1:], s.evidenceTenants[index:])
+	s.evidenceTenants[index] = tenants
 	s.evidence = slices.Insert(s.evidence[:min(len(s.evidence), maxSubjectsPerRule-1)], index, evidence)
 	return &s.evidence[index]
 }
 
 // merge adds another worker's summary of the same action and rule.
 func (s *summary) merge(other *summary) {
-	for _, evidence := range other.evidence {
-		s.insertEvidence(evidence)
+	for index, evidence := range other.evidence {
+		s.insertEvidence(evidence, other.evidenceTenants[index])
 	}
 	for _, counted := range other.counts {
 		s.addCount(counted.rule, counted.count)
 	}
-	other.moveTenants(s.ensureTenants())
+	moveTenants(&s.omittedTenants, &other.omittedTenants)
 	s.nodes = append(s.nodes, other.nodes...)
 }
 

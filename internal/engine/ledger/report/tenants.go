@@ -61,7 +61,7 @@ func collectTenants(evidence *api.Evidence) {
 	evidence.Tenants = sortTenants(tenants)
 }
 
-// tenantBuffer collects the tenants of a summary. In a storm, a new one for each alert was most of a ledger's garbage.
+// tenantBuffer collects the tenants of some subjects. In a storm, a new one for each alert was most of a ledger's garbage.
 type tenantBuffer struct{ names []string }
 
 var tenantBuffers = sync.Pool{New: func() any { return new(tenantBuffer) }}
@@ -71,6 +71,32 @@ func (b *tenantBuffer) compact() {
 	length := copy(b.names, limitTenants(b.names))
 	clear(b.names[length:])
 	b.names = b.names[:length]
+}
+
+// moveTenants adds the names of *source to *target, and sets *source to nil. Either can be nil.
+func moveTenants(target, source **tenantBuffer) {
+	if *target == nil {
+		*target = *source
+	} else if *source != nil {
+		if (*target).names = append((*target).names, (*source).names...); len((*target).names) > 4*api.MaxAlertTenants {
+			(*target).compact()
+		}
+		(*source).release()
+	}
+	*source = nil
+}
+
+// listDetached returns the first api.MaxAlertTenants of the distinct names of b, which can be nil, in memory of their own.
+func (b *tenantBuffer) listDetached(earlier tenantLists, condition api.ConditionKey) []string {
+	if b == nil {
+		return nil
+	}
+	b.compact()
+	names, isDetached := earlier.copyTenants(condition, b.names)
+	if !isDetached {
+		DetachEvidence(nil, names)
+	}
+	return names
 }
 
 func (b *tenantBuffer) release() {

@@ -2,6 +2,7 @@ package router
 
 import (
 	"github.com/to-harbor/plimsoll/api"
+	"github.com/to-harbor/plimsoll/internal/base/feature"
 	"github.com/to-harbor/plimsoll/internal/engine/ledger/report"
 	"github.com/to-harbor/plimsoll/internal/engine/ledger/store"
 	"github.com/to-harbor/plimsoll/internal/engine/rules"
@@ -106,7 +107,11 @@ func (r *Router) answerWriteQuery(query *report.Query) bool {
 	case subject.Claim != "":
 		ref = objectRef{Claim, r.directory.FindLiveObject(Claim, subject.Claim)}
 	default:
-		return report.Answer(query, writeChecks, r.newDefinitionWriteView(subject, NoTenant))
+		owner := uint32(NoTenant) // The subject of a quota has its owner.
+		if index, found := r.directory.namespaces.Find(subject.Namespace); found && subject.Namespace != "" && r.context.Settings.Has(feature.BreachTenants) {
+			owner = r.directory.namespaces.Get(index).tenant
+		}
+		return report.Answer(query, writeChecks, r.newDefinitionWriteView(subject, owner))
 	}
 	return ref.handle != 0 && report.Answer(query, writeChecks, r.newObjectWriteView(ref))
 }

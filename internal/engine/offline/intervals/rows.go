@@ -1,7 +1,6 @@
 package intervals
 
 import (
-	"cmp"
 	"slices"
 	"strings"
 	"time"
@@ -10,6 +9,7 @@ import (
 	"github.com/to-harbor/plimsoll/action"
 	"github.com/to-harbor/plimsoll/api"
 	"github.com/to-harbor/plimsoll/internal/engine/ledger/amount"
+	"github.com/to-harbor/plimsoll/internal/engine/rules"
 )
 
 // The rows of this file are stored in the archive, and docs/reference/intervals.md describes them. Times are Unix microseconds.
@@ -70,16 +70,10 @@ func newViolation(clusterName string, alert *api.Alert, rule api.Rule, at time.T
 	violation := Violation{
 		Tenant: alert.Tenant, Cluster: clusterName, ID: alert.ID, Time: at.UnixMicro(), Rule: string(rule), Severity: string(alert.Severity), Actor: alert.Actor,
 	}
-	for index := range alert.Evidence {
-		if evidence := &alert.Evidence[index]; evidence.Rule == rule {
-			violation.Summary, violation.Tenants = cmp.Or(violation.Summary, evidence.Summary), append(violation.Tenants, evidence.Tenants...)
-		}
+	violation.Tenants = rules.ListRuleTenants(alert, rule)
+	if index := slices.IndexFunc(alert.Evidence, func(evidence api.Evidence) bool { return evidence.Rule == rule }); index >= 0 {
+		violation.Summary = alert.Evidence[index].Summary
 	}
-	if slices.ContainsFunc(alert.OmittedEvidence, func(omitted api.OmittedEvidence) bool { return omitted.Rule == rule }) {
-		violation.Tenants = append(violation.Tenants, alert.Tenants...)
-	}
-	slices.Sort(violation.Tenants)
-	violation.Tenants = slices.Compact(violation.Tenants)
 	return violation
 }
 
