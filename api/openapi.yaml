@@ -1073,7 +1073,7 @@ components:
     Phase: {type: string, enum: [recovering, rebuilding, catching-up, repairing, serving]}
     Reason:
       type: string
-      enum: [no-quorum, catching-up, disputed, superseded, ledger-limit, needs-snapshot, gap, behind, source-behind, source-silent, moving, cell-unreachable, awaiting-directory, directory-unreachable, replaced]
+      enum: [no-quorum, catching-up, disputed, superseded, ledger-limit, needs-snapshot, gap, behind, source-behind, source-silent, findings-uncounted, moving, cell-unreachable, awaiting-directory, directory-unreachable, replaced]
     Rule: {type: string, description: "The name of a rule in docs/reference/rules.md, such as counter-overcommit. Releases add rules."}
     Config: {type: object, description: See docs/reference/configuration.md.}
     LimitStatus:
@@ -1658,6 +1658,8 @@ components:
               count: {type: integer}
               condition: {type: string, description: Clears when the conditions of all these subjects have.}
               nodes: {type: array, items: {type: string}, description: "The nodes of the rule's subjects that its evidence does not name, up to 256."}
+              tenants: {type: array, items: {type: string}, description: "The tenants that these subjects affect, up to 1,000. Absent before feature version 4."}
+              affects_no_tenant: {type: boolean, description: These subjects affect no tenant.}
         tenants: {type: array, items: {type: string}, description: "Every affected tenant, up to 1,000."}
     Evidence:
       type: object

@@ -162,6 +162,9 @@ const (
 	ReasonSourceSilent  Reason = "source-silent"
 )
 
+// ReasonFindingsUncounted is only for a token with tenants: the cluster's findings that involve those could not be counted.
+const ReasonFindingsUncounted Reason = "findings-uncounted"
+
 // The reasons that only a deployment of several cells has.
 const (
 	ReasonMoving               Reason = "moving"

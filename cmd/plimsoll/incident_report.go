@@ -1,7 +1,6 @@
 package main
 
 import (
-	"errors"
 
 	"github.com/spf13/cobra"
 
@@ -21,10 +20,6 @@ The actions are replayed on this machine, which needs the admin role. They come 
 present and former cells, or from the archive. For actions that none has, the report uses the alerts, and says so.`,
 		Args: cobra.ExactArgs(1),
 		RunE: connection.runWithClient(func(command *cobra.Command, cell *client.Client, arguments []string) error {
-			// An unset shell variable must not turn a report for one tenant into that for all.
-			if tenant == "" && command.Flags().Changed("tenant") {
-				return errors.New("--tenant is empty, expected the name of a tenant")
-			}
 			report, err := buildReport(command, connection, cell, arguments[0])
 			if err == nil && tenant != "" {
 				report, err = report.SelectTenant(tenant)

@@ -32,7 +32,8 @@ func (f *kubernetesFlags) register(command *cobra.Command) {
 	f.registerConnection(command)
 	flags.StringSliceVar(&f.mapping.TenantLabels, "tenant-label", defaults.TenantLabels, "namespace `labels` that name the tenant, in order of precedence")
 	flags.StringVar(&f.mapping.DedicatedLabel, "dedicated-label", defaults.DedicatedLabel, "`label` that dedicates a node or a ResourceSlice's pool to a tenant")
-	flags.StringSliceVar(&f.mapping.SystemNamespaces, "system-namespace", defaults.SystemNamespaces, "`namespaces` that are trusted and must have no tenant")
+	flags.StringSliceVar(&f.mapping.SystemNamespaces, "system-namespace", nil,
+		"`namespaces` that are trusted and must have no tenant, in addition to "+strings.Join(defaults.SystemNamespaces, ", "))
 	flags.StringSliceVar(&f.podCIDRs, "pod-cidr", nil, "pod address `ranges`, in addition to the nodes' spec.podCIDRs")
 	flags.StringSliceVar(&f.mapping.IgnoredResources, "ignore-resource", nil, "`names` of pod requests that are not compared with their node, although some node publishes them")
 	flags.Uint32Var(&f.mapping.HAMiMemoryFactor, "hami-memory-factor", 0, "`memoryFactor` of HAMi's scheduler, for quotas (default what the tenant's pods that request nvidia.com/gpumem show, or else 1)")
@@ -46,6 +47,11 @@ func (f *kubernetesFlags) registerConnection(command *cobra.Command) {
 
 func (f *kubernetesFlags) buildMappingOptions() (adapters.Options, error) {
 	options := f.mapping
+	for _, name := range adapters.NewDefaultOptions().SystemNamespaces {
+		if !slices.Contains(options.SystemNamespaces, name) {
+			options.SystemNamespaces = append(slices.Clip(options.SystemNamespaces), name)
+		}
+	}
 	for _, label := range append(slices.Clone(options.TenantLabels), options.DedicatedLabel) {
 		if problems := content.IsLabelKey(label); len(problems) > 0 {
 			return options, fmt.Errorf("%q is not a label key: %s", label, strings.Join(problems, "; "))

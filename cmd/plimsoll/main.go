@@ -44,6 +44,7 @@ func main() {
 	rootCommand.SetFlagErrorFunc(wrapUsageError)
 	addUsageErrors(rootCommand)
 	extendDurationFlags(rootCommand)
+	rootCommand.PersistentPreRunE = func(command *cobra.Command, _ []string) error { return checkEmptyFlags(command, os.Args[1:]) }
 	command, err := rootCommand.ExecuteContextC(ctx)
 	if err == nil {
 		return

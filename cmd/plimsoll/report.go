@@ -1,7 +1,6 @@
 package main
 
 import (
-	"errors"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -47,9 +46,6 @@ from the archive, if the cell has one. What its index lacks is evaluated on this
 }
 
 func (f *auditReportFlags) printReport(command *cobra.Command, _ []string) error {
-	if f.query.Tenant == "" && command.Flags().Changed("tenant") {
-		return errors.New("--tenant is empty, expected a name")
-	}
 	f.query.Since, f.query.Until = f.window.since.Time, f.window.until.Time
 	var report api.Report
 	archived, err := f.window.summarizeCellsOrArchives(command, &f.client, intervals.NewReportQuery(f.query), func(cell *client.Client) (_ time.Time, _ []api.HistoryGap, err error) {

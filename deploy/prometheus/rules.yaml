@@ -18,7 +18,7 @@ groups:
         labels: {severity: critical}
         annotations: {summary: "{{ $labels.job }} has no quorum, so no cluster is checked."}
       - alert: PlimsollNodeAwaited
-        expr: max by (job, peer) (plimsoll_awaited_peer{reason!="formation"}) == 1
+        expr: max by (job, peer) (plimsoll_awaited_peer{reason!="formation"}) == 1 unless on (job) max by (job) (plimsoll_quorum) == 1
         labels: {severity: critical}
         annotations: {summary: "{{ $labels.job }} waits for node {{ $labels.peer }}. Run plimsoll status."}
       - alert: PlimsollMemberUnreachable
@@ -46,11 +46,17 @@ groups:
         labels: {severity: warning}
         annotations: {summary: "Cluster {{ $labels.cluster }} stays unchecked."}
       - alert: PlimsollWindowLost
-        expr: max by (job, cluster) (plimsoll_cluster_lost_windows) > max by (job, cluster) (last_over_time(plimsoll_cluster_lost_windows[1d] offset 15m))
+        # The versions before a cluster's attachment are a lost window too.
+        expr: |
+          max by (job, cluster) (plimsoll_cluster_lost_windows) > max by (job, cluster) (last_over_time(plimsoll_cluster_lost_windows[1d] offset 15m))
+          unless max by (job, cluster) (last_over_time(plimsoll_cluster_checked_version[1d] offset 15m)) == 0
         labels: {severity: warning}
         annotations: {summary: "Some versions of cluster {{ $labels.cluster }} can never be checked."}
       - alert: PlimsollRuleNotCovered
-        expr: max by (job, cluster, rule) (plimsoll_cluster_uncovered_rule) unless max by (job, cluster, rule) (plimsoll_cluster_uncovered_rule offset 1h)
+        # An absent series means coverage only if the cluster was attached and scraped at that time.
+        expr: |
+          (max by (job, cluster, rule) (plimsoll_cluster_uncovered_rule) unless max by (job, cluster, rule) (last_over_time(plimsoll_cluster_uncovered_rule[5m] offset 1h)))
+          and on (job, cluster) max by (job, cluster) (last_over_time(plimsoll_cluster_checked_version[5m] offset 1h)) > 0
         for: 10m
         labels: {severity: warning}
         annotations: {summary: "The source of cluster {{ $labels.cluster }} has begun to report that {{ $labels.rule }} cannot be checked."}

@@ -34,11 +34,3 @@ func reduceNames[T ~string](names []T, reduce func(T) T) []T {
 	slices.Sort(reduced)
 	return slices.Compact(reduced)
 }
-
-// ReduceFindingCounts returns counts, which include the findings of other tenants, without the names of own rules.
-func ReduceFindingCounts(counts []api.FindingCount) []api.FindingCount {
-	return selectItems(counts, func(count api.FindingCount) (api.FindingCount, bool) {
-		count.Rule = reduceRule(count.Rule)
-		return count, true
-	})
-}

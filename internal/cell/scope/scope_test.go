@@ -31,10 +31,10 @@ func TestRuleNamesShowNoOtherTenant(t *testing.T) {
 	for expected, document := range map[string]any{
 		`"rules":["foreign-claim","host-access/withheld","own"]`: api.Status{Clusters: []api.ClusterStatus{cluster}},
 		`"disabled_rules":["host-access","own"]`:                 api.Window{DisabledRules: []api.Rule{"host-access", "own-birch-in-eu", "own-birch-in-us"}},
-		`"rule":"own","severity":"critical","count":2`: api.FleetStatus{
+		`"state":"unchecked","reason":"findings-uncounted"`: api.FleetStatus{
 			Cells: []api.CellStatus{{Cell: "c1", State: api.StateUnchecked}},
 			Clusters: []api.FleetClusterStatus{{Cell: "c1", ClusterStatus: api.ClusterStatus{
-				Cluster: "eu-1", Findings: []api.FindingCount{{Rule: "own-birch-in-eu", Severity: api.SeverityCritical, Count: 2}},
+				Cluster: "eu-1", State: api.StateCurrent, Findings: []api.FindingCount{{Rule: "own-birch-in-eu", Severity: api.SeverityCritical, Count: 2}},
 			}}},
 		},
 		`"rules":["node-overcommit","own"]`: api.Alert{

@@ -43,6 +43,13 @@ func (s *Scope) selectClusterStatus(status api.ClusterStatus) (api.ClusterStatus
 	}, s.CoversCluster(status.Cluster)
 }
 
+// WithholdFindingCounts removes counts that can include the findings of other tenants. The cluster then reads unchecked, not clear.
+func WithholdFindingCounts(status *api.ClusterStatus) {
+	if status.Findings = nil; status.State == api.StateCurrent {
+		status.State, status.Reason = api.StateUnchecked, api.ReasonFindingsUncounted
+	}
+}
+
 func (s *Scope) selectFleetStatus(status api.FleetStatus) api.FleetStatus {
 	return api.FleetStatus{
 		State: status.State,
@@ -54,7 +61,8 @@ func (s *Scope) selectFleetStatus(status api.FleetStatus) api.FleetStatus {
 			// The clusters of a cell that does not answer are those of its last reply to another token.
 			isCellCurrent := slices.ContainsFunc(status.Cells, func(cell api.CellStatus) bool { return cell.Cell == listed.Cell && cell.State == api.StateCurrent })
 			if s.HasTenants() && !isCellCurrent {
-				selected.Findings = ReduceFindingCounts(selected.Findings)
+				WithholdFindingCounts(&selected)
+				selected.OpenIncidentCount = 0
 			}
 			return api.FleetClusterStatus{Cell: listed.Cell, ClusterStatus: selected}, isVisible
 		}),

@@ -45,11 +45,12 @@ func (s *Server) checkBrowserRequest(r *http.Request) error {
 
 // authorizeRequest returns r with its token in the context.
 func (s *Server) authorizeRequest(w http.ResponseWriter, r *http.Request, required access) (*http.Request, error) {
-	if s.options.Tokens == nil || required == accessPublic {
+	if required == accessPublic {
 		return r, nil
 	}
 	secret := getBearerSecret(r)
-	if secret == "" && s.isFromFleetNode(r) {
+	if s.options.Tokens == nil || secret == "" && s.isFromFleetNode(r) {
+		markAuthenticated(r)
 		return r, nil
 	}
 	token, err := s.options.Tokens.Verify(r.Context(), secret)
@@ -60,6 +61,7 @@ func (s *Server) authorizeRequest(w http.ResponseWriter, r *http.Request, requir
 		}
 		return r, describeTokenError(err, http.StatusUnauthorized)
 	}
+	markAuthenticated(r)
 	isReadByOperator := required == accessRead && token.Role == security.RoleOperator
 	if token.Role != security.RoleAdmin && required != accessAnyToken && required != access(token.Role) && !isReadByOperator {
 		return r, newHTTPError(http.StatusForbidden,

@@ -8,7 +8,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"golang.org/x/net/netutil"
 	"golang.org/x/sys/unix"
 )
 
@@ -38,13 +37,13 @@ func computeConnectionLimit(descriptorLimit uint64) int {
 	return int(min(descriptorLimit-reserved, maxConnections))
 }
 
-// LimitConnections makes connections above the server's limit wait in the backlog of listener.
+// LimitConnections makes connections above the server's limit wait in the backlog of listener, or evict anonymous ones.
 func LimitConnections(listener net.Listener) (net.Listener, error) {
 	var descriptors unix.Rlimit
 	if err := unix.Getrlimit(unix.RLIMIT_NOFILE, &descriptors); err != nil {
 		return nil, fmt.Errorf("read the limit on open files: %w", err)
 	}
-	return netutil.LimitListener(socketListener{listener}, computeConnectionLimit(descriptors.Cur)), nil
+	return newSocketListener(listener, computeConnectionLimit(descriptors.Cur)), nil
 }
 
 // limitConcurrency makes a query wait for one of maxConcurrentQueries slots. A follower never ends, so it

@@ -18,14 +18,19 @@ import (
 // check then reports the first error.
 type parameters struct {
 	values url.Values
+	// allowsEmpty is set for the console, whose links and forms can have blank filters.
+	allowsEmpty bool
 	// knownNames lists the parameters that the handler has read.
 	knownNames []string
 	err        error
 }
 
+// cursorParameters lists the parameters that are empty in the first request of a series.
+var cursorParameters = []string{"after", "cursor", "digest"}
+
 func readParameters(r *http.Request) *parameters {
 	values, err := url.ParseQuery(r.URL.RawQuery)
-	p := &parameters{values: values}
+	p := &parameters{values: values, allowsEmpty: strings.HasPrefix(r.URL.Path, "/console/")}
 	if err != nil {
 		p.reject("invalid query string: %v", err)
 	}
@@ -38,11 +43,13 @@ func (p *parameters) reject(format string, arguments ...any) {
 	}
 }
 
-// check also refuses a parameter that was not read, so that a misspelled filter does not match everything.
+// check also refuses a parameter that was not read or is empty, so that a misspelled or unset filter does not match everything.
 func (p *parameters) check() error {
 	for _, name := range slices.Sorted(maps.Keys(p.values)) {
 		if !slices.Contains(p.knownNames, name) {
 			p.reject("unknown parameter %.100q: the parameters are [%s]", name, strings.Join(p.knownNames, ", "))
+		} else if strings.TrimSpace(p.values.Get(name)) == "" && !p.allowsEmpty && !slices.Contains(cursorParameters, name) {
+			p.reject("parameter %s is empty: give it a value, or omit it", name)
 		}
 	}
 	return p.err

@@ -116,11 +116,10 @@ func (s *Server) selectStatus(ctx context.Context, status api.Status) api.Status
 		if len(listed.Findings) == 0 {
 			continue
 		}
-		// After an error the counts stay those of the whole cluster, which are not too low.
 		if counts, err := s.countFindings(ctx, name, listed); err == nil {
 			listed.Findings = counts
 		} else {
-			listed.Findings = scope.ReduceFindingCounts(listed.Findings)
+			scope.WithholdFindingCounts(listed)
 		}
 	}
 	return status

@@ -68,3 +68,26 @@ tests:
       - expr: count by (alertname, cluster) (ALERTS{alertstate="firing"})
         eval_time: 72m
         exp_samples: [{labels: '{alertname="PlimsollWindowLost", cluster="lost"}', value: 1}]
+  - name: an awaited node does not fire while its cell has quorum
+    interval: 1m
+    input_series:
+      - {series: 'plimsoll_awaited_peer{job="cell", waiting_node="n1", peer="n2", reason="unproven-disk"}', values: 1}
+      - {series: 'plimsoll_quorum{job="cell", instance="n1"}', values: 0}
+      - {series: 'plimsoll_quorum{job="cell", instance="n2"}', values: 1}
+    promql_expr_test:
+      - {expr: 'ALERTS{alertstate="firing"}', eval_time: 0m, exp_samples: []}
+  - name: a loss of coverage fires, and an attachment or an earlier gap in the scrapes does not
+    interval: 1m
+    input_series:
+      - {series: 'plimsoll_quorum{job="cell", instance="n1"}', values: 1x120}
+      - {series: 'plimsoll_cluster_checked_version{job="cell", cluster="losing"}', values: 9x120}
+      - {series: 'plimsoll_cluster_uncovered_rule{job="cell", cluster="losing", rule="a"}', values: _x90 1x30}
+      - {series: 'plimsoll_cluster_checked_version{job="cell", cluster="expected"}', values: 0x89 9x30}
+      - {series: 'plimsoll_cluster_lost_windows{job="cell", cluster="expected"}', values: 0x89 1x30}
+      - {series: 'plimsoll_cluster_uncovered_rule{job="cell", cluster="expected", rule="a"}', values: _x90 1x30}
+      - {series: 'plimsoll_cluster_checked_version{job="cell", cluster="unscraped"}', values: 9x20 stale _x30 9x60}
+      - {series: 'plimsoll_cluster_uncovered_rule{job="cell", cluster="unscraped", rule="a"}', values: 1x20 stale _x30 1x60}
+    promql_expr_test:
+      - expr: count by (alertname, cluster) (ALERTS{alertstate="firing"})
+        eval_time: 102m
+        exp_samples: [{labels: '{alertname="PlimsollRuleNotCovered", cluster="losing"}', value: 1}]
