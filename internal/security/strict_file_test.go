@@ -9,6 +9,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 	"golang.org/x/text/encoding/unicode"
+	"sigs.k8s.io/yaml"
 
 	"github.com/to-harbor/plimsoll/internal/security/securitytest"
 )
@@ -51,6 +52,22 @@ func TestIssuerWithFetchedKeysBindsOneCluster(t *testing.T) {
 	for _, accounts := range [][]ServiceAccount{{stored, fetched}, {fetched, stored}} {
 		require.ErrorContains(t, validateServiceAccounts(accounts, map[string]bool{}), "can have the same keys")
 	}
+}
+
+func TestOpenBugRevocationBesideALimitedTokenIsUnreadableByRelease020(t *testing.T) {
+	path := filepath.Join(t.TempDir(), "tokens.yaml")
+	for _, token := range []Token{{Name: "leaked", Role: RoleAdmin}, {Name: "acme", Role: RoleRead, Tenants: []string{"acme"}}} {
+		_, err := CreateToken(path, token)
+		require.NoError(t, err)
+	}
+	require.NoError(t, RevokeToken(path, "leaked"))
+	content, err := os.ReadFile(path)
+	require.NoError(t, err)
+	var release020File struct {
+		Tokens []struct{ Name, Role, SHA256 string }
+	}
+	require.ErrorContains(t, yaml.UnmarshalStrict(content, &release020File), `unknown field "tenants"`, "the bug is fixed: remove its known issue")
+	t.Skip("expected failure: a node of release 0.2.0 refuses the whole file, and keeps its previous tokens")
 }
 
 func TestPEMFilesWithByteOrderMarksAreRead(t *testing.T) {
