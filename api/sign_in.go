@@ -23,9 +23,10 @@ type SessionRequest struct {
 // Session is the reply of POST /v1/sign-in.
 type Session struct {
 	// Token is the provider's ID token, which every node accepts as a bearer token.
-	Token        string    `json:"token"`
-	RefreshToken string    `json:"refresh_token,omitempty"`
-	Name         string    `json:"name"`
-	Role         string    `json:"role"`
-	Expires      time.Time `json:"expires"`
+	Token        string `json:"token"`
+	RefreshToken string `json:"refresh_token,omitempty"`
+	// Name and Role are empty after a renewal for which the node could not fetch the provider's key.
+	Name    string    `json:"name"`
+	Role    string    `json:"role"`
+	Expires time.Time `json:"expires"`
 }

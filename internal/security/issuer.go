@@ -15,12 +15,14 @@ import (
 	"os"
 	"path/filepath"
 	"reflect"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
 
 	"github.com/coreos/go-oidc/v3/oidc"
 	"github.com/go-jose/go-jose/v4"
+	"github.com/go-jose/go-jose/v4/jwt"
 )
 
 const (
@@ -139,13 +141,22 @@ func newRemoteIssuer(issuerURL, authorities, cacheDirectory string) (*issuer, er
 	return created, nil
 }
 
-// getMetadata returns the known metadata if it has keyID, and otherwise asks the issuer first.
-func (i *issuer) getMetadata(keyID string) (*issuerMetadata, error) {
-	if known := i.metadata.Load(); i.client == nil || len(known.selectKeys(keyID)) > 0 {
+// hasKeyFor reports whether m has the key of token, or any key if token is nil. Without a key ID, only the signature tells.
+func (m *issuerMetadata) hasKeyFor(token *jwt.JSONWebToken) bool {
+	if token == nil {
+		return len(m.selectKeys("")) > 0
+	}
+	keyID := token.Headers[0].KeyID
+	return slices.ContainsFunc(m.selectKeys(keyID), func(key crypto.PublicKey) bool { return keyID != "" || token.Claims(key) == nil })
+}
+
+// getMetadata returns the known metadata if it has the key of token, which can be nil, and otherwise asks the issuer first.
+func (i *issuer) getMetadata(token *jwt.JSONWebToken) (*issuerMetadata, error) {
+	if known := i.metadata.Load(); i.client == nil || known.hasKeyFor(token) {
 		return known, nil
 	}
 	err := i.refresh(minFetchInterval)
-	if known := i.metadata.Load(); err == nil || len(known.selectKeys(keyID)) > 0 {
+	if known := i.metadata.Load(); err == nil || known.hasKeyFor(token) {
 		return known, nil
 	}
 	return nil, fmt.Errorf("%w: %w", ErrIssuerUnavailable, err)

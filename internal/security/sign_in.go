@@ -8,8 +8,10 @@ import (
 	"fmt"
 	"net/http"
 	"slices"
+	"time"
 
 	"github.com/coreos/go-oidc/v3/oidc"
+	"github.com/go-jose/go-jose/v4/jwt"
 	"golang.org/x/oauth2"
 
 	"github.com/to-harbor/plimsoll/api"
@@ -101,7 +103,7 @@ func (s *tokenState) newOAuthConfig(redirectURI string) (*oauth2.Config, *http.C
 		return nil, nil, ErrNoProvider
 	}
 	signer := s.audiences[s.provider.ClientID].issuer
-	metadata, err := signer.getMetadata("")
+	metadata, err := signer.getMetadata(nil)
 	if err != nil {
 		return nil, nil, err
 	}
@@ -146,6 +148,19 @@ func (s *TokenSet) BeginSignIn(redirectURI string) (api.SignIn, error) {
 	return signIn, nil
 }
 
+func isTransientStatus(code int) bool {
+	return code >= http.StatusInternalServerError || code == http.StatusTooManyRequests || code == http.StatusRequestTimeout
+}
+
+// readUnverifiedExpiry returns the expiry that secret states, or the zero time.
+func readUnverifiedExpiry(secret string) time.Time {
+	var claims jwt.Claims
+	if parsed, err := jwt.ParseSigned(secret, signatureAlgorithms); err != nil || parsed.UnsafeClaimsWithoutVerification(&claims) != nil {
+		return time.Time{}
+	}
+	return claims.Expiry.Time()
+}
+
 // CreateSession redeems a code or a refresh token at the provider, and verifies the resulting ID token.
 func (s *TokenSet) CreateSession(ctx context.Context, request api.SessionRequest) (api.Session, error) {
 	settings, client, err := s.value.Load().newOAuthConfig(request.RedirectURI)
@@ -162,7 +177,7 @@ func (s *TokenSet) CreateSession(ctx context.Context, request api.SessionRequest
 	default:
 		return api.Session{}, errors.New("expected refresh_token, or code, verifier and redirect_uri")
 	}
-	if refusal, isRefusal := errors.AsType[*oauth2.RetrieveError](err); isRefusal && refusal.Response.StatusCode < http.StatusInternalServerError {
+	if refusal, isRefusal := errors.AsType[*oauth2.RetrieveError](err); isRefusal && !isTransientStatus(refusal.Response.StatusCode) {
 		return api.Session{}, fmt.Errorf("the provider refused the sign-in: %.100s %.300s", cmp.Or(refusal.ErrorCode, refusal.Response.Status), refusal.ErrorDescription)
 	}
 	if err != nil {
@@ -173,6 +188,10 @@ func (s *TokenSet) CreateSession(ctx context.Context, request api.SessionRequest
 		return api.Session{}, errors.New("the provider's reply has no id_token")
 	}
 	token, err := s.Verify(ctx, secret)
+	if errors.Is(err, ErrIssuerUnavailable) && request.RefreshToken != "" {
+		// The provider may have consumed the former refresh token. Every request verifies the ID token by itself.
+		return api.Session{Token: secret, RefreshToken: granted.RefreshToken, Expires: readUnverifiedExpiry(secret)}, nil
+	}
 	if err != nil {
 		return api.Session{}, err
 	}

@@ -72,7 +72,7 @@ func (s *tokenState) checkSignature(ctx context.Context, secret string) (*Token,
 	}
 	name, keyID := unverified.Audience[index], parsed.Headers[0].KeyID
 	accepted := s.audiences[name]
-	metadata, err := accepted.issuer.getMetadata(keyID)
+	metadata, err := accepted.issuer.getMetadata(parsed)
 	if err != nil {
 		return nil, err
 	}

@@ -8,6 +8,7 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"path/filepath"
+	"strings"
 	"testing"
 	"time"
 
@@ -78,4 +79,23 @@ func TestTenantGetsNoCountsOfOthersIfItsOwnAreUnknown(t *testing.T) {
 	require.Empty(t, selected.Findings)
 	require.Equal(t, api.StateUnchecked, selected.State)
 	require.Equal(t, api.ReasonFindingsUncounted, selected.Reason)
+}
+
+func TestRequestWithALargeTokenIsRead(t *testing.T) {
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	require.NoError(t, err)
+	handler, served := startServer(t, Options{}).handler, make(chan error)
+	ctx, cancel := context.WithCancel(t.Context())
+	go func() { served <- handler.Serve(ctx, listener) }()
+	defer func() {
+		cancel()
+		require.NoError(t, <-served)
+	}()
+	request, err := http.NewRequestWithContext(ctx, http.MethodGet, "http://"+listener.Addr().String()+"/healthz", nil)
+	require.NoError(t, err)
+	request.Header.Set("Authorization", "Bearer "+strings.Repeat("a", 24<<10))
+	response, err := http.DefaultClient.Do(request)
+	require.NoError(t, err)
+	defer response.Body.Close()
+	require.Equal(t, http.StatusOK, response.StatusCode)
 }

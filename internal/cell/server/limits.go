@@ -14,7 +14,7 @@ import (
 // Limits that bound the server's memory, together with those in body.go.
 const (
 	maxConnections       = 32768
-	maxHeaderBytes       = 16 << 10
+	maxHeaderBytes       = 32 << 10 // An ID token with 300 directory groups has 23 KiB.
 	maxFollowers         = 8192
 	maxFleetRequests     = 256
 	maxDownloads         = 16

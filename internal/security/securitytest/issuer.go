@@ -34,6 +34,10 @@ type Issuer struct {
 	URL string
 	// IsDown makes every request fail.
 	IsDown atomic.Bool
+	// ForcedStatusCodes has the status code with which each of its paths fails.
+	ForcedStatusCodes sync.Map
+	// OmitsKeyID applies from the next ReplaceKey.
+	OmitsKeyID bool
 	// RequestCount counts all requests.
 	RequestCount atomic.Int64
 
@@ -61,6 +65,10 @@ func StartIssuer(t testing.TB) *Issuer {
 		if issuer.RequestCount.Add(1); issuer.IsDown.Load() {
 			panic(http.ErrAbortHandler)
 		}
+		if code, isForced := issuer.ForcedStatusCodes.Load(r.URL.Path); isForced {
+			w.WriteHeader(code.(int))
+			return
+		}
 		mux.ServeHTTP(w, r)
 	}))
 	issuer.URL = "http://" + server.Listener.Addr().String()
@@ -84,7 +92,11 @@ func (i *Issuer) FormatProvider() string {
 func (i *Issuer) ReplaceKey() {
 	key, err := ecdsa.GenerateKey(elliptic.P256(), rand.Reader)
 	require.NoError(i.t, err)
-	i.key.Store(&jose.JSONWebKey{Key: key, KeyID: rand.Text(), Use: "sig"})
+	keyID := rand.Text()
+	if i.OmitsKeyID {
+		keyID = ""
+	}
+	i.key.Store(&jose.JSONWebKey{Key: key, KeyID: keyID, Use: "sig"})
 }
 
 // FormatKeys returns the JSON Web Key Set.
@@ -103,6 +115,13 @@ func (i *Issuer) SignToken(claims Claims) string {
 	token, err := jwt.Signed(signer).Claims(merged).Serialize()
 	require.NoError(i.t, err)
 	return token
+}
+
+// IssueRefreshToken returns a refresh token of user, which is valid once.
+func (i *Issuer) IssueRefreshToken(user string) string {
+	refreshToken := rand.Text()
+	i.grants.Store(refreshToken, url.Values{"user": {user}})
+	return refreshToken
 }
 
 // authorizeUser shows a link for each user, and redirects once the parameter user selects one.
