@@ -67,7 +67,7 @@ It is slow only where no built-in followed kind was written for long, because it
 **Dropped.** Listing both ends of the first window concurrently showed no gain after a power loss (6.2 s against 5.5 and 5.9 s). It also made the revision of a failed conversion depend on a race.
 
 **What remains** is holes times kinds. At the limit of 2,000 requests a second, 100 holes a second and 20 kinds, an agent needs as long to recover as it was stopped.
-Listing Leases and Events would explain most holes with one request instead of 20, but needs further permissions.
+[Tracing Leases](bugs/backfill-counts-every-kind-at-each-lease.md) explains most holes with one request instead of 20, and needs a further permission.
 
 ## The floor after a power loss
 

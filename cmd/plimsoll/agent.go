@@ -120,7 +120,8 @@ func printEtcdPrefixes(output io.Writer, storePrefix string) error {
 			return err
 		}
 	}
-	return nil
+	_, err := fmt.Fprintln(output, etcd.FormatLeasePrefix(storePrefix))
+	return err
 }
 
 func (f *agentFlags) runAgent(ctx context.Context) error {

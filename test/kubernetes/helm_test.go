@@ -22,6 +22,7 @@ import (
 	"github.com/to-harbor/plimsoll/client"
 	"github.com/to-harbor/plimsoll/internal/security"
 	"github.com/to-harbor/plimsoll/internal/source/kube/adapters"
+	"github.com/to-harbor/plimsoll/internal/source/kube/commit"
 	"github.com/to-harbor/plimsoll/internal/source/kube/kubetest"
 	"github.com/to-harbor/plimsoll/test/harness"
 	"github.com/to-harbor/plimsoll/test/kubernetes/controlplane"
@@ -281,7 +282,7 @@ func (e *environment) buildContainerCommand(spec corev1.PodSpec, replacements ..
 	return command
 }
 
-// requireLeastPrivilege checks that the role of release grants nothing but the reads of adapters.ListKinds, and that
+// requireLeastPrivilege checks that the role of release grants nothing but the reads of adapters.ListKinds and Leases, and that
 // the agent states what it loses without one of the rules.
 func (e *environment) requireLeastPrivilege(release string) {
 	role, err := e.Client.RbacV1().ClusterRoles().Get(e.t.Context(), chartNamespace+"-"+release, metav1.GetOptions{})
@@ -294,7 +295,7 @@ func (e *environment) requireLeastPrivilege(release string) {
 			granted = append(granted, schema.GroupResource{Group: rule.APIGroups[0], Resource: resource}.String())
 		}
 	}
-	for _, kind := range adapters.ListKinds() {
+	for _, kind := range append(adapters.ListKinds(), commit.Leases) {
 		needed = append(needed, kind.String())
 	}
 	require.ElementsMatch(e.t, needed, granted)

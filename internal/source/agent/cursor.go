@@ -32,6 +32,8 @@ type cursor struct {
 	StateDigest uint64 `json:"state_digest,string"`
 	// Witness is that of the stream.State at Revision. Release 0.2.0 omits it.
 	Witness stream.Witness `json:"witness,omitzero"`
+	// Sample is that of the stream.State at Revision. Releases up to 0.3.0 omit it.
+	Sample stream.Witness `json:"sample,omitzero"`
 	// History is that of the stream.State at Revision.
 	stream.History
 }
@@ -60,6 +62,7 @@ func (c *cursor) findReplayRevision(evaluated *api.ClusterStatus) int64 {
 // advanceToRevision moves c to revision, at which the store has state.
 func (c *cursor) advanceToRevision(revision int64, state stream.State) {
 	c.Revision, c.StateDigest, c.Witness, c.History = revision, state.GetDigest(), state.GetWitness(), state.GetHistory()
+	c.Sample = state.GetSample()
 }
 
 // hasSameOrigin reports whether the chains of c and other start at one complete snapshot and have one mapping.

@@ -1,11 +1,15 @@
 package agent
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/to-harbor/plimsoll/api"
+	"github.com/to-harbor/plimsoll/internal/source/kube/kubetest"
 )
 
 // TestOpenBugs has expected failures. Each function ends an outage of the cell that has outlasted the store's history. Only
@@ -38,7 +42,8 @@ func TestOpenBugs(t *testing.T) {
 	}
 }
 
-// TestOpenBugRestoreWithCompactedDifferenceIsMissed is an expected failure. Only the restored history has a short-lived pod.
+// TestOpenBugRestoreWithCompactedDifferenceIsMissed is an expected failure. Only the restored history has a short-lived pod, and
+// the agent cannot read Leases.
 func TestOpenBugRestoreWithCompactedDifferenceIsMissed(t *testing.T) {
 	runFixture(t, func(t *testing.T, f *fixture) {
 		first := f.startAgent()
@@ -55,4 +60,24 @@ func TestOpenBugRestoreWithCompactedDifferenceIsMissed(t *testing.T) {
 		f.requireCurrent(testCluster, 1, 0)
 	})
 	t.Skip("expected failure: the commits of the new history have no action, lost window or epoch")
+}
+
+// TestOpenBugChangedMappingLosesCommitsFromEpoch32 is an expected failure. The store has every commit.
+func TestOpenBugChangedMappingLosesCommitsFromEpoch32(t *testing.T) {
+	runFixture(t, func(t *testing.T, f *fixture) {
+		lastEpoch := fmt.Sprint(testCluster, "@", maxRemapEpoch)
+		_, err := f.leases.SwapLease(t.Context(), f, testCluster, api.Lease{Cursor: fmt.Sprintf(`{"cluster":%q}`, lastEpoch)})
+		require.NoError(t, err)
+		killed := f.startAgent()
+		f.commitObjects(kubetest.NewNode("node", "8"))
+		f.requireCurrent(lastEpoch, 1, 0)
+		killed.isDisconnected.Store(true)
+		f.store.SetScope(scopeWithoutPolicies)
+		f.commitOvercommit()
+		f.startAgent()
+		f.commitNodes(2, convergenceTime)
+		require.Equal(t, 2, f.getRecord(lastEpoch).snapshotCount, "the bug is fixed")
+		require.Empty(t, f.listAlertVersions(), "the bug is fixed")
+	})
+	t.Skip("expected failure: the violation is in a lost window")
 }

@@ -100,3 +100,45 @@ func TestRestoreWithEqualObjectsStartsEpoch(t *testing.T) {
 		}
 	}
 }
+
+// leaseSource has other Leases at every revision in each of its histories.
+type leaseSource struct {
+	commit.Source
+	historyNumber atomic.Uint64
+}
+
+func (s *leaseSource) ReadLeaseDigest(_ context.Context, revision int64) (uint64, error) {
+	return uint64(revision) + s.historyNumber.Load()<<32, nil
+}
+
+func TestLeasesShowARestoreWhoseDifferenceIsCompacted(t *testing.T) {
+	for _, isRestored := range []bool{false, true} {
+		for _, isMappingChanged := range []bool{false, true} {
+			t.Run(fmt.Sprint("isRestored=", isRestored, "/isMappingChanged=", isMappingChanged), func(t *testing.T) {
+				runFixture(t, func(t *testing.T, f *fixture) {
+					source := &leaseSource{Source: f.store}
+					f.source.Store = source
+					first := f.startAgent()
+					backupRevision := f.requireCurrent(testCluster, 1, 0).CheckedVersion
+					f.commitShortLivedPod("")
+					time.Sleep(convergenceTime)
+					require.NoError(t, first.stop())
+					expectedCluster, expectedSnapshotCount := testCluster, 1
+					if isMappingChanged {
+						f.store.SetScope(scopeWithoutPolicies)
+						expectedSnapshotCount++
+					}
+					if isRestored {
+						f.store.RestoreBackup(backupRevision + 1)
+						f.commitShortLivedPod("restored")
+						source.historyNumber.Add(1)
+						f.committed, expectedCluster, expectedSnapshotCount = nil, testCluster+"@2", 1
+					}
+					f.store.CompactHistory()
+					f.startAgent()
+					require.Empty(t, f.requireCurrent(expectedCluster, expectedSnapshotCount, 0).replayedWindows)
+				})
+			})
+		}
+	}
+}

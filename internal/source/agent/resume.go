@@ -49,6 +49,16 @@ func (f *follower) restoreState(ctx context.Context, connection stream.Connectio
 			return nil, err
 		}
 	}
+	// The digest and the witness of another mapping cannot be compared.
+	if chainFingerprint != fingerprint && f.cursor.Sample.Hash != 0 {
+		err := connection.VerifySample(ctx, f.cursor.Sample)
+		if errors.Is(err, stream.ErrHistoryDiverged) {
+			err = f.abandonChain(ctx, err.Error())
+		}
+		if err != nil {
+			return nil, err
+		}
+	}
 	// Each function above that finds the history lost clears the cursor's fingerprints.
 	isMappingChanged, cause := f.cursor.Fingerprint != 0 || f.cursor.SnapshotFingerprint != 0 && !f.isLostWindowPending(), obstacleHistory
 	if isMappingChanged {
@@ -101,7 +111,7 @@ func (f *follower) loadCursorState(ctx context.Context, connection stream.Connec
 	case state.GetDigest() != f.cursor.StateDigest:
 		return nil, f.abandonChain(ctx, fmt.Sprintf("its objects at revision %d differ from those observed earlier", f.cursor.Revision))
 	}
-	switch err := state.AdoptWitness(ctx, f.cursor.Witness); {
+	switch err := state.AdoptWitness(ctx, f.cursor.Witness, f.cursor.Sample); {
 	case errors.Is(err, stream.ErrHistoryDiverged):
 		return nil, f.abandonChain(ctx, err.Error())
 	case err != nil:

@@ -48,6 +48,9 @@ type state struct {
 	// digest is the sum of the values of objectHashes.
 	digest  uint64
 	witness stream.Witness
+	// sample is nil until takeSamples has read one, at a verifiedRevision. That is the end of the last batch that was applied.
+	sample           atomic.Pointer[stream.Witness]
+	verifiedRevision atomic.Int64
 	// actionRevision is the newest revision that may have given an action.
 	actionRevision int64
 	// completeAt is the latest time at which the store is proven to have been at most at revision, or zero.
@@ -243,6 +246,7 @@ func (s *state) applyBatch(ctx context.Context, batch merge.Batch, receiver stre
 		return err
 	}
 	s.revision = batch.Revision
+	s.verifiedRevision.Store(batch.Revision)
 	if batch.CompleteAt.After(s.completeAt) {
 		s.completeAt = batch.CompleteAt
 	}

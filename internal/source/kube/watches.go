@@ -105,6 +105,10 @@ func (s *state) followKinds(ctx context.Context, receiver stream.Receiver) error
 	w := s.watches
 	group, groupContext := errgroup.WithContext(ctx)
 	group.Go(func() error {
+		s.takeSamples(groupContext, s.connectionCount)
+		return nil
+	})
+	group.Go(func() error {
 		err := s.connection.watchScope(groupContext)
 		s.isScopeChanged.Store(errors.Is(err, errScopeChanged))
 		select {

@@ -28,7 +28,8 @@ func newWitness(event commit.Event) stream.Witness {
 
 func (s *state) GetWitness() stream.Witness { return s.witness }
 
-func (s *state) AdoptWitness(ctx context.Context, witness stream.Witness) error {
+func (s *state) AdoptWitness(ctx context.Context, witness, sample stream.Witness) error {
+	s.sample.Store(&sample)
 	if witness == (stream.Witness{}) {
 		return nil
 	}
@@ -46,8 +47,8 @@ func (s *state) verifyWitness(ctx context.Context) error {
 	if errors.Is(err, stream.ErrHistoryLost) {
 		err = s.verifyWritesAfter(ctx, s.findOldestRevision(ctx, startRevision+1))
 	}
-	if errors.Is(err, stream.ErrHistoryLost) {
-		return nil
+	if err == nil || errors.Is(err, stream.ErrHistoryLost) {
+		return s.connection.VerifySample(ctx, s.GetSample())
 	}
 	return err
 }

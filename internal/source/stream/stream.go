@@ -67,6 +67,8 @@ type Connection interface {
 	// WithFlags returns this Connection with the result of another one's EncodeFlags, or unchanged if that is malformed.
 	// Only an equal fingerprint shows that it has reproduced the other mapping.
 	WithFlags(encoded string) Connection
+	// VerifySample returns ErrHistoryDiverged if the store has other content than sample, a result of State.GetSample under any mapping.
+	VerifySample(ctx context.Context, sample Witness) error
 	// LoadState returns the state at exactly revision. history is that of an earlier State at or before revision. The State
 	// may read ahead until ctx ends, and must not follow commits after that.
 	LoadState(ctx context.Context, revision int64, history History) (State, error)
@@ -99,9 +101,11 @@ type State interface {
 	GetDigest() uint64
 	GetHistory() History
 	GetWitness() Witness
-	// AdoptWitness continues witness, which is that of an earlier State at the same revision. It returns ErrHistoryDiverged if the
-	// store has other writes since witness.Revision.
-	AdoptWitness(ctx context.Context, witness Witness) error
+	// GetSample returns a hash of content that changes even in an idle store, at a recent revision, or the zero value.
+	GetSample() Witness
+	// AdoptWitness continues witness and sample, which are those of an earlier State at the same revision. It returns
+	// ErrHistoryDiverged if the store has other writes since witness.Revision, or another sample.
+	AdoptWitness(ctx context.Context, witness, sample Witness) error
 	// MayEndWithUnreadCommit reports whether the commit of the State's revision can be one that the mapping with formerFlags,
 	// a result of Connection.EncodeFlags, could not read. Call it before FollowCommits.
 	MayEndWithUnreadCommit(ctx context.Context, formerFlags string) bool

@@ -32,6 +32,10 @@ rules:
   - apiGroups: [apiextensions.k8s.io]
     resources: [customresourcedefinitions]
     verbs: [list, watch]
+  # Leases show a restore of etcd in an idle cluster, and make a backfill faster. No check depends on them.
+  - apiGroups: [coordination.k8s.io]
+    resources: [leases]
+    verbs: [list, watch]
   # The following are read only in a cluster that defines them. Quotas and schedulers:
   - apiGroups: [capsule.clastix.io]
     resources: [customquotas, globalcustomquotas, globalresourcequotas, resourcepools, tenants]

@@ -36,6 +36,7 @@ func TestOpenBugStaleCacheThatOnlyLacksObjectsIsTrusted(t *testing.T) {
 }
 
 // TestOpenBugRestartWithoutEventsIsMissed is an expected failure. The stale server started at revision 300, and its successor at 250.
+// The agent sees no event of a Lease either.
 func TestOpenBugRestartWithoutEventsIsMissed(t *testing.T) {
 	source, state := startCacheServer(t, &cacheState{cacheRevision: 350, etcdRevision: 200, oldestRevision: 300})
 	_, err := source.ReadRevision(t.Context())

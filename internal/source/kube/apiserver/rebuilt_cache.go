@@ -51,6 +51,8 @@ func (s *Source) hasHistoryBefore(ctx context.Context, kinds []*commit.Kind, rev
 // hasRestoredHistory recognizes a new cache that started before the stale revision. An earlier start alone proves nothing, because
 // that of a second stale API server can be earlier too.
 func (s *Source) hasRestoredHistory(ctx context.Context, kinds []*commit.Kind, stale *staleCacheError) bool {
+	// An idle cluster writes no followed kind.
+	kinds = append(slices.Clip(kinds), commit.Leases)
 	evidence := make([]historyEvidence, len(kinds))
 	var group sync.WaitGroup
 	for index, kind := range kinds {
@@ -77,6 +79,10 @@ func (s *Source) readHistoryEvidence(ctx context.Context, kind *commit.Kind, sta
 	if cached.revision <= stale.revision && (event.Type == watch.Added || event.Type == watch.Modified) {
 		switch err := s.compareWithStore(ctx, kind, cached, cached.revision); {
 		case err == nil:
+			// No probe has advanced the cache of Leases, so a stale one can have events of etcd after its abandoned ones.
+			if abandoned, found := stale.abandonedRevisions.Load(kind); kind == commit.Leases && found && startRevision >= abandoned.(int64) {
+				return historyUnknown
+			}
 			return historyRestored
 		case errors.Is(err, errNotStored):
 			stale.abandonedRevisions.Store(kind, cached.revision)

@@ -163,3 +163,36 @@ func TestCachedWriteThatEtcdLacksIsRefused(t *testing.T) {
 	state.Store(&cacheState{cacheRevision: 400, etcdRevision: 400, storedVersion: 100})
 	require.ErrorIs(t, source.VerifyWrite(t.Context(), event), stream.ErrRevisionDecreased)
 }
+
+// The stale server started at revision 300, after the backup of revision 200, and no followed kind has been written since.
+func TestLeasesShowTheRestartOfAnIdleAPIServer(t *testing.T) {
+	for name, test := range map[string]struct {
+		oldestRevision, eventRevision int
+		isRebuilt                     bool
+	}{
+		"new cache": {oldestRevision: 250, eventRevision: 260, isRebuilt: true},
+		"stale cache that has dropped its abandoned event": {oldestRevision: 330, eventRevision: 340},
+	} {
+		t.Run(name, func(t *testing.T) {
+			var state atomic.Pointer[cacheState]
+			state.Store(&cacheState{cacheRevision: 350, etcdRevision: 200, oldestRevision: 300, eventRevision: 320})
+			server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+				served := *state.Load()
+				if !strings.HasSuffix(r.URL.Path, "/leases") {
+					served.eventRevision, served.oldestRevision = 0, min(served.oldestRevision, 300)
+				}
+				served.ServeHTTP(w, r)
+			}))
+			defer server.Close()
+			source, err := New(&rest.Config{Host: server.URL})
+			require.NoError(t, err)
+			for range 2 {
+				_, err := source.DiscoverScope(t.Context(), []*commit.Kind{commit.Pods})
+				require.ErrorIs(t, err, stream.ErrRevisionDecreased)
+			}
+			state.Store(&cacheState{cacheRevision: 400, etcdRevision: 400, oldestRevision: test.oldestRevision, eventRevision: test.eventRevision, storedVersion: test.eventRevision})
+			_, err = source.DiscoverScope(t.Context(), []*commit.Kind{commit.Pods})
+			require.Equal(t, test.isRebuilt, err == nil, err)
+		})
+	}
+}

@@ -94,6 +94,7 @@ type job struct {
 	deliveredRevision int64
 	// tracedWindow is the newest window whose ends have been traced, or nil. registry.mutex guards it.
 	tracedWindow *window
+	leaseWrites  *leaseWrites
 	// transientNamespace is that of the newest object that was found at a hole.
 	transientNamespace string
 }

@@ -27,6 +27,11 @@ func (w *window) deliverEvents(ctx context.Context) error {
 			return err
 		}
 		holes, lastRevision := w.listHoles(min(tracedRevision, w.end.revision))
+		// A busy cluster that has few holes needs no trace.
+		if len(holes) == holesPerStep {
+			w.traceLeases(ctx)
+			holes, lastRevision = w.listHoles(min(tracedRevision, w.end.revision))
+		}
 		// An event that a watch of this kind has delivered would hide a transient object, and has raised the watermark.
 		if w.isOvertaken() {
 			return errOvertaken
@@ -56,7 +61,7 @@ func (w *window) listHoles(limit int64) (holes []int64, lastRevision int64) {
 	for lastRevision = w.deliveredRevision; lastRevision < limit && len(holes) < holesPerStep; {
 		lastRevision++
 		// The listing at the end shows every object there.
-		if lastRevision < w.end.revision && !w.Receiver.HasEvent(lastRevision) && !w.registry.hasEvent(w.Receiver, lastRevision) {
+		if lastRevision < w.end.revision && !w.leaseWrites.contains(lastRevision) && !w.Receiver.HasEvent(lastRevision) && !w.registry.hasEvent(w.Receiver, lastRevision) {
 			holes = append(holes, lastRevision)
 		}
 	}

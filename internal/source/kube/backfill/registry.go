@@ -34,6 +34,7 @@ func newRegistry() *registry {
 func (r *registry) addJob(j *job) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
+	j.leaseWrites = r.findLeaseWrites(j.Receiver)
 	r.jobs = append(r.jobs, j)
 }
 

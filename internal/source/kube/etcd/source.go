@@ -1,5 +1,5 @@
 // Package etcd implements commit.Source by reading the API server's etcd directly.
-// It never writes, and reads only the key ranges of the followed kinds.
+// It never writes, and reads only the key ranges of the followed kinds, and the Leases of kube-system.
 package etcd
 
 import (
@@ -85,7 +85,25 @@ func (s *Source) readSystemNamespace(ctx context.Context) (*clientv3.GetResponse
 
 // ListObjects implements commit.Source.
 func (s *Source) ListObjects(ctx context.Context, kind *commit.Kind, revision int64, visit func(commit.Object)) error {
-	startKey := s.getKeyPrefix(kind)
+	return s.listPrefix(ctx, kind, s.getKeyPrefix(kind), revision, visit)
+}
+
+// ReadLeaseDigest implements commit.LeaseSource.
+func (s *Source) ReadLeaseDigest(ctx context.Context, revision int64) (digest uint64, err error) {
+	err = s.listPrefix(ctx, commit.Leases, FormatLeasePrefix(s.options.Prefix), revision, func(lease commit.Object) { digest += commit.HashLease(lease) })
+	// Leases that are encrypted at rest are unsupported.
+	if errors.Is(err, rpctypes.ErrPermissionDenied) || errors.Is(err, stream.ErrHistoryLost) || errors.Is(err, stream.ErrUnsupported) {
+		return 0, nil
+	}
+	return digest, err
+}
+
+// FormatLeasePrefix returns the prefix of the keys that ReadLeaseDigest reads.
+func FormatLeasePrefix(storePrefix string) string {
+	return FormatKeyPrefix(storePrefix, commit.Leases) + "kube-system/"
+}
+
+func (s *Source) listPrefix(ctx context.Context, kind *commit.Kind, startKey string, revision int64, visit func(commit.Object)) error {
 	endKey := clientv3.GetPrefixRangeEnd(startKey)
 	for sizer := commit.NewPageSizer(kind.GetPageSize()); ; {
 		pageContext, cancel := context.WithTimeout(ctx, listPageTimeout)

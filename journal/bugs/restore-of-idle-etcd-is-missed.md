@@ -1,0 +1,17 @@
+# A restore of etcd that changed no followed object was missed
+
+**Found by** earlier testers (models), and listed as two known issues.
+
+**How it showed.** If the two histories differed only in objects that were compacted, no epoch started. The agent could also miss the restart of a stale API server, and stay stopped. A restore together with a changed mapping was not compared at all.
+
+**Cause.** All evidence came from the followed kinds, which an idle cluster does not write.
+
+**Fix.** The cursor has a digest of the Leases of `kube-system` at a recent revision, which every mapping can compare. The events of Leases also show a new cache.
+
+**Rejected.** Starting an epoch whenever the newest write is compacted would page at each restart of an agent in an idle cluster.
+
+**Remaining.** Without the permission, or if the restored etcd has compacted the digest's revision too, nothing that the agent can read differs between the histories.
+
+**Test.** `TestLeasesShowARestoreWhoseDifferenceIsCompacted` in `internal/source/agent`, and `TestLeasesShowTheRestartOfAnIdleAPIServer` in `internal/source/kube/apiserver`.
+
+**Cost.** One list of one namespace every 2 s for each agent, and about 70 bytes in the cursor.
