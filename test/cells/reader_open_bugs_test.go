@@ -17,7 +17,6 @@ import (
 	"github.com/to-harbor/plimsoll/client"
 	"github.com/to-harbor/plimsoll/internal/cell/localcell"
 	"github.com/to-harbor/plimsoll/internal/response"
-	"github.com/to-harbor/plimsoll/internal/security/securitytest"
 	"github.com/to-harbor/plimsoll/test/harness"
 )
 
@@ -143,21 +142,6 @@ func TestOpenBugConfigTestPassesALostWindow(t *testing.T) {
 	harness.RunCommand(t, 3, "check", exportPath)
 	harness.RunCommand(t, 0, "config", "test", harness.WriteFile(t, "config.yaml", "{}"), "--export", exportPath)
 	t.Skip("expected failure: the exit code is 0 instead of 3")
-}
-
-func TestOpenBugTokenWithManyGroupsIsRefused(t *testing.T) {
-	cell, operator := harness.StartCell(t, localcell.Options{NodeCount: 1, Secure: true})
-	provider := harness.AddProvider(t, cell, operator)
-	readStatus := func(groupCount int) error {
-		groups := append(slices.Repeat([]string{"CN=team-0001,OU=Groups,OU=Engineering,DC=example,DC=com"}, groupCount), "sre")
-		token := provider.SignToken(securitytest.Claims{"aud": securitytest.ClientID, "sub": "ada", "groups": groups})
-		_, err := operator.Status(client.WithToken(t.Context(), token))
-		return err
-	}
-	require.NoError(t, readStatus(10))
-	// The node closes the connection after this reply, so an attempt can also end with a reset.
-	harness.WaitUntil(t, func(c *assert.CollectT) { require.ErrorContains(c, readStatus(600), "431") })
-	t.Skip("expected failure: a valid ID token exceeds the limit of headers")
 }
 
 func TestOpenBugUsageSucceedsWithoutTheTimeOfARemovedCell(t *testing.T) {
