@@ -30,6 +30,8 @@ type catchUp struct {
 	// downloaded is a peer's checkpoint that waits to replace the local ones.
 	downloaded     *checkpoint.Checkpoint
 	lastFailedPeer string
+	// isDownloadOptional says that the last download only saves time, since the local logs could be replayed instead.
+	isDownloadOptional bool
 	// logHoldEndsAt is 0 except from the first download of a catch-up until its end.
 	logHoldEndsAt time.Duration
 }
@@ -92,6 +94,27 @@ func (l *loader) isDownloadFaster() bool {
 		peer.Checkpoint.StepCount > l.countLocalSteps()
 }
 
+// isHistoryReplicated reports whether enough peers for a majority have the whole history, and copy no checkpoint
+// themselves. Installing a peer's checkpoint drops the local history since the last local checkpoint until it is
+// fetched again, so a node that can replay its logs does that unless this holds.
+func (l *loader) isHistoryReplicated() bool {
+	voterCount := 0
+	for _, member := range l.peers.members {
+		if !member.IsLearner {
+			voterCount++
+		}
+	}
+	return l.peers.countPeers(func(peer *report) bool { return peer.Phase == api.PhaseServing && !peer.NeedsLogs }) > voterCount/2
+}
+
+// requestOptionalDownload is requestDownload for a node that could replay its logs instead.
+func (l *loader) requestOptionalDownload() {
+	if !l.isDownloading && l.downloaded == nil {
+		l.requestDownload("")
+		l.isDownloadOptional = true
+	}
+}
+
 // countLocalSteps returns the sum of the steps of all clusters, in the pipeline or else in the newest checkpoint.
 func (l *loader) countLocalSteps() (count uint64) {
 	if l.pipeline != nil {
@@ -107,6 +130,7 @@ func (l *loader) countLocalSteps() (count uint64) {
 // requestDownload starts to copy the best peer's checkpoint, or that of fallbackPeer if no peer has reported. Without
 // a report it cannot ask for a recent checkpoint, so a starting node leaves that to the next call.
 func (l *loader) requestDownload(fallbackPeer string) {
+	l.isDownloadOptional = false
 	if l.awaitsReports() {
 		return
 	}
@@ -163,13 +187,13 @@ func (l *loader) hasOvertaken(downloaded *checkpoint.Checkpoint) bool {
 	return true
 }
 
-func (l *loader) discardDownloaded() {
+func (l *loader) discardDownloaded(reason string) {
 	discarded := l.downloaded
 	l.preloaded = nil
 	l.downloaded = nil
 	// The leader's log may start beyond that peer's checkpoints, and Raft then asks again.
 	l.lastFailedPeer = l.lastSource
-	l.logger.Info("discarding a peer's checkpoint that replay has overtaken")
+	l.logger.Info("discarding a peer's checkpoint", "reason", reason)
 	l.checkpoints.Unlist(discarded)
 	l.workers.Checkpoint.Submit(func() {
 		if err := l.checkpoints.Delete(discarded); err != nil {

@@ -106,13 +106,17 @@ func (l *loader) runTick(memberCount int) {
 	if l.needsOtherRelease {
 		return
 	}
-	if l.rebuildReason != nil && !l.isSwitching || l.isDownloadFaster() || l.isFetchStuck() {
+	if l.rebuildReason != nil && !l.isSwitching || l.isFetchStuck() {
 		l.requestDownload("")
+	} else if l.isDownloadFaster() && l.isHistoryReplicated() {
+		l.requestOptionalDownload()
 	}
 	switch {
 	case l.isSwitching || l.preloadingCount > 0 || l.Clock.Elapsed() < l.retryAt:
 	case l.downloaded != nil && l.hasOvertaken(l.downloaded):
-		l.discardDownloaded()
+		l.discardDownloaded("replay has overtaken it")
+	case l.downloaded != nil && l.isDownloadOptional && !l.isHistoryReplicated():
+		l.discardDownloaded("too few peers have the history that it omits")
 	case l.downloaded != nil:
 		l.installDownloaded()
 	case errors.Is(l.rebuildReason, replica.ErrCompacted) && l.checkpoints.HasUnreadable():
