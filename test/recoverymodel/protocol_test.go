@@ -209,7 +209,8 @@ func (m *model) summarizeRound(index int, r *round) (s summary) {
 	}
 	voterCount, missingCount := newest.voters.countMembers(), (newest.voters &^ r.reporters).countMembers()
 	s.isComplete = missingCount == 0
-	s.isSufficient = s.isComplete || missingCount == 1 && unrecovered == 0 && (voterCount >= 5 || !newest.voters.hasMember(index))
+	s.isSufficient = s.isComplete || missingCount == 1 && unrecovered == 0 && (voterCount >= 5 || !newest.voters.hasMember(index)) ||
+		missingCount == 2 && unrecovered == 0 && voterCount >= 5 && !newest.voters.hasMember(index)
 	s.hasMajorityLoss = s.isComplete && (!isMinority(lost, newest.voters) && m.variant != noLossCount ||
 		voterCount == 3 && lostFloor > logEnd && m.variant != noLostFloor)
 	s.floor = floor

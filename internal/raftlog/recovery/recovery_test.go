@@ -25,6 +25,10 @@ func TestAwaitedPeers(t *testing.T) {
 		{voters: "abcdx", recovered: "ab", unproven: "c", expected: "d"},
 		{voters: "abcdx", unproven: "abcd"},
 		{voters: "abc", recovered: "ab"},
+		{voters: "abcde", recovered: "abc"},
+		{voters: "abcde", recovered: "ab", expected: "cde"},
+		{voters: "abcde", recovered: "ab", unproven: "c", expected: "de"},
+		{voters: "abcd", recovered: "ab", expected: "cd"},
 		{voters: "a", expected: "a"},
 	} {
 		round := NewRound("x", newReport(false, test.voters))

@@ -157,6 +157,7 @@ func getFatalLossCount(voterCount int) int {
 // With fewer than five voters, a majority of this membership or of an adjacent one can be this node and one peer, so
 // every peer has to report. From five on it includes two peers, as does a majority of three or more voters that this
 // node is only joining. One peer may then be missing, unless the other could be a peer that has lost its disk too.
+// A majority of five or more voters and a joining node includes three peers, so that node can do without two.
 func (r *Round) getMissingLimit(group int) int {
 	voters := r.getNewest(group).Voters
 	if len(voters) < minSelfSufficientVoterCount || (len(voters) < 5 && slices.Contains(voters, r.name)) {
@@ -166,6 +167,9 @@ func (r *Round) getMissingLimit(group int) int {
 		if report, exists := r.reports[name]; exists && name != r.name && !report.IsRecovered {
 			return 0
 		}
+	}
+	if len(voters) >= 5 && !slices.Contains(voters, r.name) {
+		return 2
 	}
 	return 1
 }
