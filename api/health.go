@@ -82,6 +82,8 @@ type Member struct {
 	Utilization float64 `json:"utilization,omitempty"`
 	// MissingSecret describes a secret of the receivers that a reachable member cannot read.
 	MissingSecret string `json:"missing_secret,omitempty"`
+	// CutOff reports that a reachable member has had no quorum for a second in which the answering node had one.
+	CutOff bool `json:"cut_off,omitempty"`
 }
 
 // AddMemberRequest is the body of PUT /v1/members/{name}.

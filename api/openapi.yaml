@@ -1882,6 +1882,7 @@ components:
               feature_version: {type: integer, description: The highest feature version that the member supports.}
               utilization: {type: number, description: "The share of its cores that the member has used or waited for in about the last 10 s, from 0 to 1."}
               missing_secret: {type: string, description: A secret of the receivers that the member cannot read.}
+              cut_off: {type: boolean, description: The member has had no quorum for a second in which the answering node had one.}
               phase: {$ref: "#/components/schemas/Phase"}
         membership_version: {type: integer}
         membership_changing: {type: boolean}

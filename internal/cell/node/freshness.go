@@ -16,8 +16,8 @@ const (
 	waitTimeout = 10 * time.Second
 )
 
-// Ready reports whether the node has caught up and is in a quorum.
-func (n *Node) Ready() bool { return n.freshness.checkReady() == nil }
+// Ready reports whether the node has caught up and is in a quorum of the control log.
+func (n *Node) Ready() bool { return n.freshness.checkReady() == nil && n.HasControlQuorum() }
 
 // ControlProofAge returns a time within which the node is proven to have published all of the control log.
 func (n *Node) ControlProofAge() time.Duration {

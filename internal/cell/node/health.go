@@ -47,9 +47,13 @@ func (n *Node) describeHealth(replication replica.Status) *api.Health {
 		if peer.MissingSecret != "" {
 			health.Warnings = append(health.Warnings, peer.MissingSecret)
 		}
+		isCutOff := n.peers.isCutOff(member.Name)
+		if isCutOff && peer.Phase.IsCaughtUp() {
+			health.Warnings = append(health.Warnings, fmt.Sprintf("node %s sends reports but has no quorum; check that its peer address %s is reachable", member.Name, member.Address))
+		}
 		health.Members = append(health.Members, api.Member{
 			Name: member.Name, Address: member.Address, Voter: !member.IsLearner, Reachable: peer.Phase != "", Phase: peer.Phase,
-			FeatureVersion: peer.FeatureVersion, Utilization: peer.Utilization, MissingSecret: peer.MissingSecret,
+			FeatureVersion: peer.FeatureVersion, Utilization: peer.Utilization, MissingSecret: peer.MissingSecret, CutOff: isCutOff,
 		})
 	}
 	return health

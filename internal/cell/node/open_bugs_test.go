@@ -55,3 +55,19 @@ func TestOpenBugSourceThatStopsDuringAFreezeOfAllNodesReadsCurrent(t *testing.T)
 	require.Equal(t, api.StateCurrent, c.getClusterStatus("n1", testCluster).State, "the bug is fixed: remove its known issue")
 	t.Skip("expected failure")
 }
+
+// The leader cannot tell whether a follower has stored the entry, so its error says that the outcome is unknown.
+func TestOpenBugFailedCommandAppliesWhenTheQuorumReturns(t *testing.T) {
+	machines := map[string]*recordingMachine{}
+	c := startCell(t, 3, func(options *Options) {
+		machines[options.Name] = &recordingMachine{}
+		options.StateMachines = map[string]StateMachine{"recorder": machines[options.Name]}
+	})
+	leader, followers := c.findRoles()
+	unblockReplies, heal := c.Block(followers, []string{leader}), c.Partition(followers[:1], followers[1:])
+	require.Error(t, c.runRequest(func(done func(error)) { c.nodes[leader].ProposeAsync("recorder", []byte("silence"), done) }))
+	unblockReplies()
+	heal()
+	c.waitUntil("the command has applied", func() bool { return string(machines[leader].transcript) == "silence;" })
+	t.Skip("expected failure")
+}

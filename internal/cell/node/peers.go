@@ -30,6 +30,8 @@ type report struct {
 	IsCheckpointing bool              `json:"checkpointing,omitempty"`
 	DiskLevel       ingest.DiskLevel  `json:"disk_level,omitempty"`
 	IsDiskSlow      bool              `json:"disk_slow,omitempty"`
+	// LacksQuorum says that the sender has no recent proof of the control log's quorum.
+	LacksQuorum bool `json:"lacks_quorum,omitempty"`
 	// IsDiskNearReserve is as in ingest.Limits.
 	IsDiskNearReserve bool `json:"disk_near_reserve,omitempty"`
 	// Utilization and MissingSecret are as in api.Member.
@@ -59,6 +61,8 @@ type checkpointSummary struct {
 type receivedReport struct {
 	report     *report
 	receivedAt time.Duration
+	// cutOffSince is the time since which only the sender has lacked a quorum. It is receivedAt if that is not so.
+	cutOffSince time.Duration
 }
 
 // buildReport leaves Phase, Votes and Steps to the caller.
@@ -66,6 +70,7 @@ func (n *Node) buildReport() *report {
 	built := &report{
 		UnixMilli: n.Clock.Now().UnixMilli(), FeatureVersion: n.options.FeatureVersion, MissingSecret: n.secrets.missingSecret,
 		DiskLevel: n.disk.getLocalLevel(), IsDiskNearReserve: n.disk.isNearReserve(), IsCheckpointing: n.checkpointer.isWriting(),
+		LacksQuorum: !n.HasControlQuorum(),
 	}
 	// Without quorum no body commits, so a peer's copy must not wait for one.
 	if announcement := n.peers.bodies.Announce(); n.tracker.HasQuorum(n.Clock.Elapsed()) {
@@ -99,9 +104,12 @@ type peers struct {
 	members []replica.Member
 	reports map[string]receivedReport
 	bodies  *ingest.BodyTable
+	// lacksQuorum is that of the last report that this node has sent.
+	lacksQuorum bool
 }
 
 func (p *peers) broadcast(sent *report) {
+	p.lacksQuorum = sent.LacksQuorum
 	message, _ := json.Marshal(sent) // A report has no value that JSON cannot encode.
 	for _, member := range p.members {
 		if member.Name != p.options.Name {
@@ -113,6 +121,10 @@ func (p *peers) broadcast(sent *report) {
 func (p *peers) handleReport(peer string, message []byte) {
 	received := receivedReport{report: &report{}, receivedAt: p.Clock.Elapsed()}
 	if json.Unmarshal(message, received.report) == nil {
+		received.cutOffSince = received.receivedAt
+		if previous, found := p.reports[peer]; found && received.report.LacksQuorum && !p.lacksQuorum {
+			received.cutOffSince = previous.cutOffSince
+		}
 		p.reports[peer] = received
 		p.bodies.ReadAnnouncement(peer, received.report.Bodies, time.UnixMilli(received.report.UnixMilli))
 	}
@@ -130,6 +142,12 @@ func (p *peers) getReport(name string) report {
 		return *received.report
 	}
 	return report{}
+}
+
+// isCutOff is api.Member.CutOff. The delay lets a peer learn of a new leader after an election.
+func (p *peers) isCutOff(name string) bool {
+	received := p.reports[name]
+	return received.receivedAt-received.cutOffSince >= maxReportAge
 }
 
 // listPeers yields the report of each reachable member, in a fixed order.

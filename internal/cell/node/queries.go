@@ -107,7 +107,7 @@ func includeExpectedClusters(status *api.Status, names []string, isCaughtUp bool
 
 // IsControlLeader reports whether the node is ready and leads the control group.
 func (n *Node) IsControlLeader() bool {
-	return n.controlLeadership.Load().isLocal && n.Ready()
+	return n.controlLeadership.Load().isLocal && n.freshness.checkReady() == nil
 }
 
 // WaitForControlLeadership returns nil once the node leads the control group, or the error of ctx.

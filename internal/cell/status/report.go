@@ -92,7 +92,7 @@ func (t *Tracker) describeStates(
 		views[taken.epochs[index].name] = &taken.epochs[index]
 	}
 	now := readClock()
-	hasQuorum = slices.ContainsFunc(taken.groups, func(group GroupProgress) bool { return group.IsAvailable(now) })
+	hasQuorum = taken.groups[0].IsAvailable(now) // Without the control log, no result is published.
 	highestVersions := taken.listAcknowledgedVersions(now)
 	states = includeUnpublishedEpochs(states, highestVersions)
 	clusters = make([]api.ClusterStatus, 0, len(states))

@@ -1,0 +1,8 @@
+# The quorum of one idle log made a stalled cell read as ready
+
+- **Found by** a test with real processes in which four of five nodes reach only a hub whose logs are behind.
+- **Symptom.** Nothing was acknowledged, but every node reported `quorum` and `ready`.
+- **Cause.** The proof of any group counted, and the hub led an action log without traffic.
+- **Fix.** The status and `/readyz` need the proof of the control log. Admission still takes that of any group, so an election in the control log refuses no action.
+- **Test.** `TestNodeWithoutAControlLeaderReportsNoQuorum`.
+- **Open.** The cell still waits for the partition to end (`TestOpenBugHubWithAStaleLogElectsNoLeader`). The hub would have to fetch entries from a node that does not lead, which Raft does not provide. No code was tried for it.
