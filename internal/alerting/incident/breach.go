@@ -9,6 +9,7 @@ import (
 
 	"github.com/to-harbor/plimsoll/action"
 	"github.com/to-harbor/plimsoll/api"
+	"github.com/to-harbor/plimsoll/internal/base/feature"
 	"github.com/to-harbor/plimsoll/internal/config"
 	"github.com/to-harbor/plimsoll/internal/engine/ledger"
 	"github.com/to-harbor/plimsoll/internal/engine/rules"
@@ -165,8 +166,11 @@ func (s *State) pageBreach(tracked *Cluster, added breach) *Record {
 // joinIncident adds to an open incident, which is announced if its receivers may not know that it is open.
 func (s *State) joinIncident(tracked *Cluster, open, added *Record) {
 	countBefore, tenantCountBefore := len(open.members.slots), len(open.Tenants)
-	open.recordRecurrence(s.Time)
+	isRecurrence := open.recordRecurrence(s.Time)
 	tracked.mergeRecord(open, added, s.names)
+	if isRecurrence && s.isNewToPredecessor(added) && !open.Muted && !s.isMuted(added, s.Time) {
+		s.repeatOpening(open)
+	}
 	if open.Group != "" && len(open.Tenants) > tenantCountBefore {
 		s.extendGroup(open)
 	}
@@ -264,6 +268,7 @@ func (s *State) openIncident(tracked *Cluster, opened *Record) {
 	if !opened.Storm && len(opened.Tenants) <= maxLabelTenants {
 		opened.TenantLabel = strings.Join(opened.Tenants, ",")
 	}
+	opened.OmitsEpochLabel = s.hasFeature(feature.ClusterLabelWithoutEpoch) && opened.Cluster != opened.getClusterName()
 	s.renewKey(opened)
 	s.insertIncident(tracked, opened)
 }

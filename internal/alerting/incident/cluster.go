@@ -60,6 +60,8 @@ type Cluster struct {
 	Silences []api.Silence `json:"silences,omitempty"`
 	// Restores is set only in a Handover. Its keys are the target's destinations.
 	Restores map[string]ClusterRestore `json:"restores,omitempty"`
+	// Removals is set only in Handover.State.
+	Removals []Removal `json:"removals,omitempty"`
 
 	// replayedWindows is that of the result that is being applied.
 	replayedWindows []api.VersionRange

@@ -178,10 +178,14 @@ func (s *State) newCursor(endpoint *config.Endpoint, destination string) *Cursor
 		}
 	}
 	var pending []uint64
+	instances := s.listInstanceCursors(endpoint)
 	for position, record := range s.recordsByEvent {
 		mayFire := record.OpenedEvent <= lastSentEvent && s.isDeliveredHere(record, destination)
 		if mayFire && lastSentEvent > 0 && !maps.Equal(sentLabels, created.Labels) {
 			record.setDelivery(destination, record.getDelivery(destination, sentLabels))
+		}
+		if !mayFire {
+			s.inheritLabels(record, created, instances)
 		}
 		if record.Resolution == "" {
 			record.setLabelsUnlessSent(destination, created.Labels)

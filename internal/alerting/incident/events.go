@@ -20,6 +20,10 @@ type Event struct {
 	// Labels are the configured Alertmanager labels under which the endpoint first got the incident.
 	Labels      map[string]string
 	TenantLabel string
+	// ClusterLabel is the value of the Alertmanager label cluster.
+	ClusterLabel string
+	// IsPendingAtPeer marks a resolution from ListNewestEvents that another instance of the receiver has not accepted.
+	IsPendingAtPeer bool
 	// IsOutdated marks an opening whose resolution is already waiting.
 	IsOutdated bool
 	// UnconfirmedOpenings is set in the resolution of a group. The endpoint must accept those first.
@@ -57,7 +61,10 @@ func (r *Record) setDelivery(destination string, delivery Delivery) {
 
 func (r *Record) newEvent(position uint64, cursor *Cursor) Event {
 	delivery := r.getDelivery(cursor.Destination, cursor.Labels)
-	event := Event{Position: position, Incident: r.describe(), Key: r.ID, Labels: delivery.Labels, TenantLabel: r.TenantLabel}
+	event := Event{Position: position, Incident: r.describe(), Key: r.ID, Labels: delivery.Labels, TenantLabel: r.TenantLabel, ClusterLabel: r.Cluster}
+	if r.OmitsEpochLabel {
+		event.ClusterLabel = r.getClusterName()
+	}
 	if delivery.Generation > 0 {
 		event.Key += fmt.Sprintf(":%d", delivery.Generation)
 	}
@@ -165,11 +172,14 @@ func (t *Tracker) ListNewestEvents(endpoint *config.Endpoint, since time.Time) (
 	if cursor == nil {
 		return nil
 	}
+	instances := t.state.listInstanceCursors(endpoint)
 	for _, position := range slices.Sorted(maps.Keys(t.state.recordsByEvent)) {
 		record := t.state.recordsByEvent[position]
 		isNewest := record.Resolution == "" || position == record.ResolvedEvent && position > cursor.CreatedEvent && record.ResolvedAt.After(since)
 		if isNewest && cursor.IsAccepted(position) && t.state.isDeliveredHere(record, cursor.Destination) && !t.isWithheld(cursor, position) {
-			events = append(events, record.newEvent(position, cursor))
+			event := record.newEvent(position, cursor)
+			event.IsPendingAtPeer = record.Resolution != "" && slices.ContainsFunc(instances, func(peer *Cursor) bool { return !peer.IsAccepted(position) })
+			events = append(events, event)
 		}
 	}
 	return events

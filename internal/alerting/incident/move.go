@@ -180,6 +180,7 @@ func (s *State) exportCluster(tracked *Cluster) *Cluster {
 		open.PrecedingEvent = 0
 		open.Generation = tracked.Handover.Generation
 	}
+	exported.Removals = s.exportRemovals(tracked.Open, exported.Open)
 	return exported
 }
 
@@ -301,6 +302,8 @@ func (s *State) installCluster(name string, staged Arrival) {
 			s.markRestored(installed, open)
 		}
 	}
+	s.adoptRemovals(installed.Removals)
+	installed.Removals = nil
 	s.schedule.recordTime(installed.findHighestStartTime())
 }
 

@@ -36,6 +36,8 @@ type Record struct {
 	Timer *Timer `json:"timer,omitempty"`
 	// TenantLabel names the tenants at the opening. It never changes, because Alertmanager identifies by labels.
 	TenantLabel string `json:"tenant_label,omitempty"`
+	// OmitsEpochLabel says that its label cluster lacks the epoch that Cluster has. It never changes either.
+	OmitsEpochLabel bool `json:"omits_epoch_label,omitempty"`
 	// OpenedEvent and ResolvedEvent are positions in the sequence of notifications, 0 if there is no such event.
 	OpenedEvent   uint64 `json:"opened_event,omitempty"`
 	ResolvedEvent uint64 `json:"resolved_event,omitempty"`

@@ -36,10 +36,18 @@ func (s *State) mayBeResent(alert *api.Alert) bool {
 }
 
 // recordRecurrence precedes the addition of a breach to the open record r. A webhook gets no event of the member of a group.
-func (r *Record) recordRecurrence(now time.Time) {
-	if r.MayBeResent && r.RecurredAt.IsZero() && r.AnnouncedAt.IsZero() && r.Group == "" && !r.members.isActive() {
+// It reports whether the breach is a recurrence whose page a webhook may lack.
+func (r *Record) recordRecurrence(now time.Time) bool {
+	isRecurrence := r.MayBeResent && r.AnnouncedAt.IsZero() && r.Group == "" && !r.members.isActive()
+	if isRecurrence && r.RecurredAt.IsZero() {
 		r.RecurredAt = now
 	}
+	return isRecurrence
+}
+
+// isNewToPredecessor reports whether no predecessor can have paged for the alert of added, so that its page need not wait.
+func (s *State) isNewToPredecessor(added *Record) bool {
+	return s.hasFeature(feature.ImmediateRecurrencePages) && added.FirstAlertID != "" && !added.MayBeResent
 }
 
 // awaitsRepetition reports whether r is to be sent again, once restoreGracePeriod has let the source resend the repair too.

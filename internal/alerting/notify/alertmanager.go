@@ -102,6 +102,13 @@ func (a *alertmanager) sendRefresh(done func(error)) {
 	}
 	isFull := a.Clock.Elapsed()-a.fullRefreshTime >= resolutionRepeatPeriod
 	events := a.removeUnownedOpenings(a.listRefreshedEvents(now.Add(-resolutionRepeatPeriod), isFull))
+	var withheld []incident.Event
+	events = slices.DeleteFunc(events, func(event incident.Event) bool {
+		if event.IsPendingAtPeer {
+			withheld = append(withheld, event)
+		}
+		return event.IsPendingAtPeer
+	})
 	a.postAlerts(append([]postableAlert{watchdog}, a.convertEvents(events)...), func(err error) {
 		if err != nil {
 			done(err)
@@ -110,7 +117,28 @@ func (a *alertmanager) sendRefresh(done func(error)) {
 		if isFull {
 			a.fullRefreshTime = a.Clock.Elapsed()
 		}
-		a.resolveOrphans(func() { done(nil) })
+		a.repeatIfFiring(withheld, func() { a.resolveOrphans(func() { done(nil) }) })
+	})
+}
+
+// repeatIfFiring posts only those of resolutions whose alert a delayed request has reopened. Their alerts still fire at a
+// peer of the instance, which pages again after each resolution that enters their shared log of notifications.
+func (a *alertmanager) repeatIfFiring(resolutions []incident.Event, done func()) {
+	if len(resolutions) == 0 {
+		done()
+		return
+	}
+	a.listFiringAlerts(func(listed []postableAlert, _ time.Time, err error) {
+		if err != nil {
+			done() // The next refresh repeats the search.
+			return
+		}
+		isFiring := map[string]bool{}
+		for _, alert := range listed {
+			isFiring[alert.Labels["incident"]] = true
+		}
+		resolutions = slices.DeleteFunc(resolutions, func(event incident.Event) bool { return !isFiring[event.Incident.ID] })
+		a.postAlerts(a.convertEvents(resolutions), func(error) { done() })
 	})
 }
 
@@ -162,7 +190,7 @@ func (a *alertmanager) convertEvents(events []incident.Event) (alerts []postable
 		converted := &events[index].Incident
 		alert := postableAlert{
 			Labels: labels.Merge(events[index].Labels, labels.Set{
-				"alertname": incidentAlertName, "incident": converted.ID, "cluster": converted.Cluster,
+				"alertname": incidentAlertName, "incident": converted.ID, "cluster": events[index].ClusterLabel,
 				"rule": string(converted.Rule), "actor": converted.Actor, "severity": string(converted.Severity),
 			}),
 			Annotations: map[string]string{

@@ -78,8 +78,11 @@ func (p *poster) isDelivering() bool {
 // isLeaseLive reports whether a claim or an assignment that node has renewed at the cell time renewedAt still holds.
 func (n *Notifier) isLeaseLive(node string, renewedAt time.Time) bool {
 	return n.Cell.GetCellTime().Sub(renewedAt).Abs() < claimLifetime &&
-		slices.ContainsFunc(n.Cell.GetHealth().Members, func(member api.Member) bool { return member.Name == node && member.IsCaughtUp() })
+		slices.ContainsFunc(n.Cell.GetHealth().Members, func(member api.Member) bool { return member.Name == node && isEligible(member) })
 }
+
+// isEligible reports whether member can deliver, as far as its reports show.
+func isEligible(member api.Member) bool { return member.IsCaughtUp() && !member.CutOff }
 
 // refreshAssignment reads the endpoint's assignment, and proposes the change that this node's replies call for.
 // hasUntriedRequests says that further requests are due or in flight, which the endpoint may accept.
@@ -138,7 +141,7 @@ func (p *poster) buildAssignmentReport(hasUntriedRequests bool) (report incident
 func (n *Notifier) selectSuccessor() string {
 	var names []string
 	for _, member := range n.Cell.GetHealth().Members {
-		if member.IsCaughtUp() && member.Name != n.NodeName {
+		if isEligible(member) && member.Name != n.NodeName {
 			names = append(names, member.Name)
 		}
 	}

@@ -67,6 +67,9 @@ type testNode struct {
 	notifier *Notifier
 	// egressReply, unless it is nil, is the reply to each request of this node, none of which reaches its receiver.
 	egressReply *Reply
+	// isCutOff takes the quorum from this node alone.
+	isCutOff    bool
+	isNonMember bool
 }
 
 func newFixture(t *testing.T, receivers ...config.Receiver) *fixture {
@@ -120,13 +123,16 @@ func (f *fixture) Status() api.Status {
 func (f *fixture) GetHealth() *api.Health {
 	health := &api.Health{Waits: f.waits, FeatureVersion: f.featureVersion, Removed: f.isRemoved}
 	for _, node := range f.nodes {
-		health.Members = append(health.Members, api.Member{Name: node.notifier.NodeName, Reachable: node.machine.IsRunning(), Phase: api.PhaseServing})
+		if node.isNonMember {
+			continue
+		}
+		health.Members = append(health.Members, api.Member{Name: node.notifier.NodeName, Reachable: node.machine.IsRunning(), Phase: api.PhaseServing, CutOff: node.isCutOff})
 	}
 	return health
 }
 
-func (f *fixture) ControlProofAge() time.Duration {
-	if f.hasNoQuorum || f.isBehind {
+func (n *testNode) ControlProofAge() time.Duration {
+	if n.hasNoQuorum || n.isBehind || n.isCutOff {
 		return time.Hour
 	}
 	return 0

@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/to-harbor/plimsoll/api"
+	"github.com/to-harbor/plimsoll/internal/config"
 )
 
 func TestOpenBugLostIncidentOfAnUnknownClusterStaysOpen(t *testing.T) {
@@ -81,6 +82,44 @@ func TestOpenBugNewCellRepeatsThePageOfARecurrenceWithoutTime(t *testing.T) {
 		c.runReviews(3 * time.Minute)
 		require.Equal(t, 1, c.requirePagesMatch())
 		require.Equal(t, expectedCount, c.countOpenings(), "attachmentAge %s", attachmentAge)
+	}
+	t.Skip("expected failure")
+}
+
+func TestOpenBugBriefEarlyRecurrenceWithoutTimeHasNoPageInAnEmptySingleCell(t *testing.T) {
+	c := replaceCellAfterBreach(t)
+	c.repairPod("a")
+	c.breachPod(4, "a")
+	c.runReviews(20 * time.Second)
+	c.repairPod("a")
+	c.runReviews(10 * time.Minute)
+	require.Equal(t, 1, c.countOpenings(), "the bug is fixed: remove its known issue")
+	t.Skip("expected failure")
+}
+
+func TestOpenBugRemovalOfTheLeaderRepeatsItsPushInFlight(t *testing.T) {
+	for isRemoved, expectedCount := range map[bool]int{false: 1, true: 2} {
+		f := newFixture(t, newWebhookReceiver("pager", config.WebhookIncidents))
+		f.replyDelay = 200 * time.Millisecond
+		f.raiseAlerts(1)
+		f.world.RunFor(50 * time.Millisecond)
+		f.leader, f.nodes[0].isNonMember, f.nodes[0].isCutOff = 1, isRemoved, isRemoved
+		require.Len(t, f.takeMessageIDs("pager", 5*time.Second), expectedCount)
+	}
+	t.Skip("expected failure")
+}
+
+func TestOpenBugLostQuorumOfANodeThatNeverReturnsStaysOpenAtAWebhook(t *testing.T) {
+	for isLost, expectedEndCount := range map[bool]int{false: 2, true: 1} {
+		f := newFixture(t, newWebhookReceiver("pager", config.WebhookIncidents))
+		f.world.RunFor(time.Second)
+		f.hasNoQuorum = true
+		require.Equal(t, 2, strings.Count(strings.Join(f.takeMessageIDs("pager", 10*time.Minute), " "), ":quorum_lost"))
+		if isLost {
+			f.nodes[1].machine.Kill()
+		}
+		f.hasNoQuorum = false
+		require.Equal(t, expectedEndCount, strings.Count(strings.Join(f.takeMessageIDs("pager", 10*time.Minute), " "), ":quorum_restored"))
 	}
 	t.Skip("expected failure")
 }

@@ -3,6 +3,7 @@ package notify
 import (
 	"cmp"
 	"encoding/json"
+	"errors"
 	"maps"
 	"net/url"
 	"slices"
@@ -26,20 +27,15 @@ func (a *alertmanager) resolveOrphans(done func()) {
 		done()
 		return
 	}
-	query := url.Values{"filter": {`alertname="` + incidentAlertName + `"`}}
-	a.isPosting = true
-	a.send(Request{URL: a.formatAlertsURL() + "?" + query.Encode()}, func(reply Reply) {
-		a.isPosting = false
-		var listed, orphans []postableAlert
-		if reply.Err != nil || json.Unmarshal(reply.Body, &listed) != nil || !a.isDelivering() {
+	a.listFiringAlerts(func(listed []postableAlert, date time.Time, err error) {
+		if err != nil {
 			done()
 			return
 		}
+		var orphans []postableAlert
 		restores, cell := listDue(), a.Cell.Status().Cell
 		posted, hasFiringMember := a.indexPostedLabels(), map[string]bool{}
-		isRefreshed := func(alert postableAlert) bool {
-			return cmp.Or(reply.getDate(), now).Sub(alert.UpdatedAt) < watchdogLifetime
-		}
+		isRefreshed := func(alert postableAlert) bool { return alert.isRefreshed(date) }
 		// The ID alone does not identify an alert. A known incident can have other labels here, or be muted or filtered.
 		isOwn := func(alert postableAlert) bool {
 			_, isKnown := a.Tracker.Find(alert.Labels["incident"])
@@ -73,6 +69,32 @@ func (a *alertmanager) resolveOrphans(done func()) {
 		// The next refresh repeats a search that failed.
 		a.postAlerts(orphans, func(error) { done() })
 	})
+}
+
+// errNotDelivering ends a search whose results another node is now responsible for.
+var errNotDelivering = errors.New("this node no longer delivers to the endpoint")
+
+// listFiringAlerts calls done with the incidents that fire at the instance, and with the time on its clock.
+func (a *alertmanager) listFiringAlerts(done func(listed []postableAlert, date time.Time, err error)) {
+	now, query := a.Cell.GetCellTime(), url.Values{"filter": {`alertname="` + incidentAlertName + `"`}}
+	a.isPosting = true
+	a.send(Request{URL: a.formatAlertsURL() + "?" + query.Encode()}, func(reply Reply) {
+		a.isPosting = false
+		var listed []postableAlert
+		err := reply.Err
+		if err == nil {
+			err = json.Unmarshal(reply.Body, &listed)
+		}
+		if err == nil && !a.isDelivering() {
+			err = errNotDelivering
+		}
+		done(listed, cmp.Or(reply.getDate(), now), err)
+	})
+}
+
+// isRefreshed reports whether some cell still posts the listed alert at date.
+func (p *postableAlert) isRefreshed(date time.Time) bool {
+	return date.Sub(p.UpdatedAt) < watchdogLifetime
 }
 
 func resolveOrphan(alert postableAlert, now time.Time) postableAlert {
