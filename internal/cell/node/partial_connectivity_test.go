@@ -44,7 +44,7 @@ func TestElectionCutsOffNoMember(t *testing.T) {
 func startCellWithStaleHub(t *testing.T) (c *testCell, hub string) {
 	c = startCell(t, 5, useDefaults)
 	leader, followers := c.findRoles()
-	hub, spokes := followers[0], append(followers[1:], leader)
+	hub, spokes := followers[0], slices.Concat(followers[1:], []string{leader})
 	heal := c.Partition([]string{hub}, spokes)
 	c.appendActions(leader, 2*time.Second)
 	for index := range spokes {
