@@ -1,6 +1,7 @@
 package notify
 
 import (
+	"net/http"
 	"strings"
 	"testing"
 	"time"
@@ -121,6 +122,24 @@ func TestOpenBugLostQuorumOfANodeThatNeverReturnsStaysOpenAtAWebhook(t *testing.
 		f.hasNoQuorum = false
 		require.Equal(t, expectedEndCount, strings.Count(strings.Join(f.takeMessageIDs("pager", 10*time.Minute), " "), ":quorum_restored"))
 	}
+	t.Skip("expected failure")
+}
+
+// Alertmanager pages again for an alert that fires after a peer has logged its resolution. Withholding the resolution
+// instead would keep every page open for as long as one instance is down.
+func TestOpenBugUnreachableInstanceKeepsAnAlertThatItsPeerHasResolved(t *testing.T) {
+	f := newFixture(t, newAlertmanagerReceiver("http://first", "http://second"))
+	f.raiseAlerts(1)
+	require.Contains(t, f.takeAlerts("second", time.Second), incidentAlertName)
+	f.answer = func(request Request) *Reply {
+		if strings.HasPrefix(request.URL, "http://second") {
+			return &Reply{StatusCode: http.StatusBadGateway}
+		}
+		return nil
+	}
+	f.resolve()
+	require.True(t, f.takeAlerts("first", time.Minute)[incidentAlertName].EndsAt.Before(f.GetCellTime()), "the bug is fixed: remove its known issue")
+	require.Empty(t, f.takeAlerts("second", 0))
 	t.Skip("expected failure")
 }
 
