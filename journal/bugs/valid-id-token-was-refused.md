@@ -10,4 +10,4 @@
 
 **Test.** `TestReplacedKeyWithoutAnIDIsFetched` in `internal/security`, `TestRequestWithALargeTokenIsRead` in `internal/cell/server`.
 
-**Cost.** A connection can hold twice the memory for its headers.
+**Cost.** A connection can hold twice the memory for its headers. A token above that limit, as with 600 such groups, is still refused.
