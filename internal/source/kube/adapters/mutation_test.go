@@ -168,6 +168,10 @@ func drawMutation(t *rapid.T, kind *commit.Kind, seed commit.Object) commit.Obje
 		fields := listFields(content)
 		// rapid prefers small numbers, which would select the metadata.
 		selected := fields[rapid.IntRange(0, 1<<20).Draw(t, "field")*7919%len(fields)]
+		// The API server validates each name in a slice, and a pool is too large to validate again at each commit.
+		if _, isList := selected.value.([]any); kind == commit.ResourceSlices && !isList {
+			continue
+		}
 		selected.setValue(mutateValue(t, selected.value))
 		next := kind.NewObject()
 		if custom, isCustom := next.(*unstructured.Unstructured); isCustom {

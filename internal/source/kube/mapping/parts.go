@@ -50,7 +50,7 @@ func splitBodies(bodies iter.Seq[action.Body]) iter.Seq[[]action.Body] {
 				encoded = action.AppendBinary(encoded[:0], &action.Action{Body: body})
 				bodyBytes = len(encoded)
 			}
-			if isPool && bodyBytes > maxBodyBytes {
+			if isPool && bodyBytes > maxBodyBytes && canSplitPool(pool) {
 				first, second := splitPool(pool)
 				return addBody(first) && addBody(second)
 			}
@@ -111,6 +111,10 @@ func computePoolSizeBound(pool *action.PutPool) int {
 		size += messageBytes + len(name)
 	}
 	return size
+}
+
+func canSplitPool(pool *action.PutPool) bool {
+	return max(len(pool.Counters), len(pool.Devices), len(pool.Units), len(pool.DroppedCounters), len(pool.DroppedDevices)) > 1
 }
 
 // splitPool returns a put_pool with half of pool, and its continuation.

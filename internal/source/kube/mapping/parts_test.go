@@ -30,3 +30,8 @@ func TestPoolSizeBoundIsAtLeastEncodedSize(t *testing.T) {
 		require.GreaterOrEqual(t, computePoolSizeBound(pool), len(action.AppendBinary(nil, &action.Action{Body: pool})))
 	})
 }
+
+func TestSplittingEndsAtOneDevice(t *testing.T) {
+	device := action.Device{Name: strings.Repeat("n", maxBodyBytes)}
+	require.Len(t, buildTransaction([]action.Body{&action.PutPool{Devices: []action.Device{device, device}}}, 0), 2)
+}
