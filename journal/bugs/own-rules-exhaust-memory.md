@@ -13,6 +13,9 @@ and does nothing for a log of release 0.3.0.
 and lets that cluster wait until it has room. Waiting changes no result, so it also ends the crash loop of an old log: once the rules are removed, the waiting clusters pass both configurations in turn.
 The conditions of a rebuild are merged in portions of 65,536.
 
-**Tests.** `TestOwnRulesWhoseFindingsDoNotFitAreRefused`, `TestCommittedOwnRulesWaitForMemoryAndLoseNothing`.
+The same growth follows when the rules come first, and then the snapshots of many clusters. So under own rules, a task that is not small waits while the ledgers are a quarter above their limit.
+The findings of one snapshot are still unbounded, since they are one step.
+
+**Tests.** `TestOwnRulesWhoseFindingsDoNotFitAreRefused`, `TestCommittedOwnRulesWaitForMemoryAndLoseNothing`, `TestSnapshotsThatBreakOwnRulesWaitForMemoryAndLoseNothing`.
 
 **Cost.** New rules are evaluated up to three times. The refusal in the case above takes 1.3 s. Nothing is added to an action.

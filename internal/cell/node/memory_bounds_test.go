@@ -154,7 +154,7 @@ func TestCommittedOwnRulesWaitForMemoryAndLoseNothing(t *testing.T) {
 	c.RunFor(5 * time.Second)
 	status := c.nodes["n1"].Status()
 	require.LessOrEqual(t, status.Memory.LedgerBytes, status.Memory.LimitBytes/8*9)
-	require.Contains(t, fmt.Sprint(status.Warnings), "the findings of new own rules do not fit")
+	require.Contains(t, fmt.Sprint(status.Warnings), "the findings of own rules do not fit")
 
 	require.NoError(t, c.applyConfig("n1", &config.Config{}, 2))
 	c.RunFor(5 * time.Second)
@@ -163,6 +163,55 @@ func TestCommittedOwnRulesWaitForMemoryAndLoseNothing(t *testing.T) {
 		require.Empty(t, c.getClusterStatus("n1", fmt.Sprint("cluster", index)).LostWindows)
 	}
 	require.Empty(t, c.nodes["n1"].Status().Warnings)
+}
+
+func TestSnapshotsThatBreakOwnRulesWaitForMemoryAndLoseNothing(t *testing.T) {
+	const clusterCount = 22
+	c := startCell(t, 1, func(options *Options) { options.MemoryLimitBytes = 48 << 20 })
+	require.NoError(t, c.applyConfig("n1", buildPodRules(12, "pod.name == 'absent'"), 1))
+	var snapshots []action.Action
+	for index := range clusterCount {
+		snapshots = append(snapshots, buildPodSnapshot(fmt.Sprint("cluster", index), podsPerCluster))
+	}
+	require.NoError(t, c.submitActions("n1", snapshots...))
+	c.RunFor(5 * time.Second)
+	status := c.nodes["n1"].Status()
+	require.Less(t, status.Memory.LedgerBytes, status.Memory.LimitBytes*7/4)
+	require.Contains(t, fmt.Sprint(status.Warnings), "the findings of own rules do not fit")
+
+	require.NoError(t, c.applyConfig("n1", &config.Config{}, 2))
+	for index := range clusterCount {
+		c.waitUntilChecked(fmt.Sprint("cluster", index), 1)
+	}
+}
+
+func buildPodSnapshot(name string, podCount int64) action.Action {
+	snapshot := &action.Snapshot{Parts: 1}
+	for pod := range podCount {
+		snapshot.Objects = append(snapshot.Objects, buildBind(pod))
+	}
+	return action.Action{Cluster: name, Version: 1, Body: snapshot}
+}
+
+func TestOpenBugOneSnapshotThatBreaksOwnRulesExceedsTheMemoryLimit(t *testing.T) {
+	const memoryLimitBytes = 8 << 20
+	c := startCell(t, 1, func(options *Options) { options.MemoryLimitBytes = memoryLimitBytes })
+	require.NoError(t, c.applyConfig("n1", buildPodRules(24, "pod.name == 'absent'"), 1))
+	require.NoError(t, c.submitActions("n1", buildPodSnapshot(testCluster, 5000)))
+	c.RunFor(5 * time.Second)
+	require.Greater(t, c.nodes["n1"].Status().Memory.LedgerBytes, int64(memoryLimitBytes), "the bug is fixed: remove its known issue")
+	t.Skip("expected failure")
+}
+
+func TestOpenBugRemovalsWaitBehindARefusedAction(t *testing.T) {
+	c := startCell(t, 1, func(options *Options) { options.MemoryLimitBytes = 8 << 20 })
+	last := c.fillLedger(testCluster)
+	actions := buildBinds(testCluster, last+1, 2*last)
+	for index := 10; index < len(actions); index++ {
+		actions[index].Body = &action.Unbind{Pod: buildBind(int64(index)).Pod}
+	}
+	require.ErrorIs(t, c.submitActions("n1", actions...), ErrOverloaded, "the bug is fixed: remove its known issue")
+	t.Skip("expected failure")
 }
 
 func TestLedgerReturnsTheMemoryOfItsPeak(t *testing.T) {

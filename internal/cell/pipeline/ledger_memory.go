@@ -10,9 +10,11 @@ import (
 type ledgerMemory struct {
 	// heapBytes is the sum of their heaps.
 	heapBytes int64
-	// growthBytes is reserved for the configurations of running tasks. waiting has the runners whose next one does not fit.
+	// growthBytes is reserved for the configurations of running tasks. waiting has the runners whose next step does not fit.
 	growthBytes int64
 	waiting     []*runner
+	// exempt is the last runner that has gone on although the ledgers were full, or nil.
+	exempt *runner
 }
 
 // measureFreeSpace returns the free space in the ledgers that the node has to count. The rest of its memory has room for a
@@ -31,15 +33,35 @@ func (p *Pipeline) hasRoomForGrowth(growthBytes int64) bool {
 	return p.load.LedgerBytes+p.memory.growthBytes+growthBytes <= ingest.ComputeStopBytes(p.options.TotalLedgerBytes)
 }
 
-// admitGrowth reports whether the next step of r may apply its configuration. Otherwise r is scheduled again at the next tick.
-// Other nodes may take the step meanwhile, since waiting changes no result.
-func (r *runner) admitGrowth() bool {
+// hasRoomForFindings reports whether a task of r that is not small may start. Admission reserves nothing for the findings of own
+// rules, and the budgets of batches that were admitted together each have all the free memory. So such tasks wait while the
+// ledgers are a quarter above their limit. Once the rules are removed, one cluster at a time evaluates its input up to that entry.
+func (r *runner) hasRoomForFindings() bool {
 	p := r.pipeline
-	if r.summary.growthBytes == 0 || p.hasRoomForGrowth(r.summary.growthBytes) {
+	if r.summary.ownRuleCount == 0 || p.options.TotalLedgerBytes == 0 || p.load.LedgerBytes <= p.options.TotalLedgerBytes/4*5 {
+		return true
+	}
+	if exempt := p.memory.exempt; r.approachesRuleRemoval() && (exempt == nil || !exempt.approachesRuleRemoval()) {
+		p.memory.exempt = r
+	}
+	return p.memory.exempt == r && r.approachesRuleRemoval()
+}
+
+// approachesRuleRemoval reports whether the runner's log has a configuration with fewer own rules, towards which it can proceed.
+func (r *runner) approachesRuleRemoval() bool {
+	return r.machine != nil && r.summary.growthBytes == 0 && r.dispatcher.state.getConfigure().CountOwnRules() < r.summary.ownRuleCount
+}
+
+// admitGrowth reports whether the ledgers have room for the next task of r. Otherwise r is scheduled again at the next tick.
+// Other nodes may take its steps meanwhile, since waiting changes no result.
+func (r *runner) admitGrowth(isSmall bool) bool {
+	p := r.pipeline
+	if growthBytes := r.summary.growthBytes; growthBytes > 0 && p.hasRoomForGrowth(growthBytes) || growthBytes == 0 && (isSmall || r.hasRoomForFindings()) {
 		return true
 	}
 	if !r.awaitsGrowth {
 		r.awaitsGrowth, p.memory.waiting = true, append(p.memory.waiting, r)
+		r.updateLoad()
 	}
 	return false
 }
@@ -53,7 +75,7 @@ func (p *Pipeline) scheduleGrowingRunners() {
 	}
 }
 
-// ListClustersAwaitingMemory returns the sorted names of the clusters whose next configuration does not fit in the node's memory.
+// ListClustersAwaitingMemory returns the sorted names of the clusters for whose findings of own rules there is no room in the node's memory.
 func (p *Pipeline) ListClustersAwaitingMemory() (names []string) {
 	for _, r := range p.memory.waiting {
 		names = append(names, r.name)

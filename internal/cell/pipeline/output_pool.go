@@ -65,15 +65,20 @@ func (o *outputPool) getBlockedBytes() int64 {
 func (r *runner) selectPool() (*outputPool, int64) {
 	pools := &r.pipeline.pools
 	weight := min(r.unevaluated.weight+waitingWeightFactor*r.summary.waiting.ActionBytes+r.summary.growthBytes, maxStepWeight)
+	reservedBytes := outputFactor * weight
+	if r.pipeline.isMemoryLow() {
+		// Each own rule can add about as much to the ledger, which hasRoomForFindings sees only after the task.
+		reservedBytes *= int64(1 + r.summary.ownRuleCount)
+	}
 	switch {
 	case weight <= maxUnpooledWeight || r.pipeline.options.MemoryLimitBytes == 0:
 		return nil, 0
 	case r.summary.isLarge:
-		return &pools[bulkPool], outputFactor * weight
+		return &pools[bulkPool], reservedBytes
 	case weight < minHeavyBytes:
-		return &pools[lightPool], outputFactor * weight
+		return &pools[lightPool], reservedBytes
 	default:
-		return &pools[heavyPool], outputFactor * weight
+		return &pools[heavyPool], reservedBytes
 	}
 }
 

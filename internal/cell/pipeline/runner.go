@@ -106,13 +106,14 @@ type machineSummary struct {
 	pinnedBytes int64
 	// heapBytes is the memory of the ledger, and growthBytes what the configuration of the next step adds to it.
 	heapBytes, growthBytes int64
+	ownRuleCount           int
 	hasWork, isLarge       bool
 }
 
 func summarizeMachine(machine *cluster.Cluster) machineSummary {
 	growthBytes := machine.GetAwaitedGrowthBytes()
 	return machineSummary{
-		heapBytes: machine.MeasureLedgerHeap(), growthBytes: growthBytes,
+		heapBytes: machine.MeasureLedgerHeap(), growthBytes: growthBytes, ownRuleCount: machine.GetConfigure().CountOwnRules(),
 		position: machine.Position(), addedIndex: machine.AddedIndex(), state: machine.State(), waiting: machine.MeasureWaiting(),
 		hasWork: machine.HasWork(), isLarge: growthBytes > 0 || machine.HasWork() && machine.IsNextStepLarge(), pinnedBytes: int64(machine.MeasurePinnedBytes()),
 	}
@@ -254,7 +255,7 @@ func (r *runner) schedule() {
 func (r *runner) startSteps() {
 	p := r.pipeline
 	pool, reservedBytes := r.selectPool()
-	if !r.admitGrowth() || !pool.admitRunner(r) {
+	if !r.admitGrowth(pool == nil) || !pool.admitRunner(r) {
 		return
 	}
 	task := r.newStepTask()
@@ -378,7 +379,7 @@ func (r *runner) updateLoad() {
 		BacklogActions: max(r.unpublished.actionCount, r.unevaluated.actionCount),
 		LedgerBytes:    r.summary.state.LedgerBytes, WaitingBytes: r.summary.state.WaitingBytes,
 	}
-	if r.machine != nil && !r.summary.isLarge && !r.isBlocked() {
+	if r.machine != nil && !r.summary.isLarge && !r.isBlocked() && !r.awaitsGrowth {
 		load.RunnableBytes = min(r.unevaluated.weight, ingest.MaxRunnableBytes)
 	}
 	load.SetQueuedBytes(r.summary.waiting.QueuedBytes)

@@ -38,3 +38,11 @@ func (c *Cluster) GetAwaitedGrowthBytes() int64 {
 	}
 	return c.queue[0].growthBytes
 }
+
+// CountOwnRules accepts nil.
+func (c *Configure) CountOwnRules() int {
+	if c == nil || c.Evaluation == nil {
+		return 0
+	}
+	return len(c.Evaluation.OwnRules)
+}
