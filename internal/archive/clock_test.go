@@ -141,3 +141,16 @@ func TestArchiveOfARemovedCellExpires(t *testing.T) {
 	require.NoError(t, err)
 	require.Equal(t, startTime, lastTime)
 }
+
+func TestOpenBugCheckpointOfAClockThatWasDaysBehindStartsReplaysOfThatDay(t *testing.T) {
+	f := newFixture(t)
+	f.putCheckpoint(1, startTime.Add(-time.Hour), 1)
+	f.putCheckpoint(2, startTime.Add(10*day), 2)
+	f.putCheckpoint(3, startTime.Add(-time.Minute), 3)
+	for object, err := range f.timeline.ListCheckpoints(t.Context(), f.store, startTime) {
+		require.NoError(t, err)
+		require.EqualValues(t, 3, object.Sequence, "if that is fixed, make this a regression test and remove the known issue")
+		t.Skip("expected failure: a replay of a past day starts from a later state")
+	}
+	require.FailNow(t, "no checkpoint is listed")
+}

@@ -2,6 +2,7 @@ package simulation
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"testing"
@@ -44,8 +45,9 @@ func (c *archivedCell) jumpClocks(offset time.Duration) {
 	}
 }
 
+// getArchivedTime returns the zero time while the first member has no cursor.
 func (c *archivedCell) getArchivedTime() time.Time {
-	var status api.Status
+	status := api.Status{Archive: &api.ArchiveStatus{}}
 	c.services[c.GetMembers()[0]].Archiver.AnnotateStatus(&status)
 	return status.Archive.ArchivedUntil.Truncate(time.Microsecond)
 }
@@ -64,7 +66,7 @@ func (c *archivedCell) newArchiveReplay() node.ArchiveReplay {
 func (c *archivedCell) finishArchive() (until time.Time) {
 	c.source.isStopping = true
 	c.waitForStatus(time.Minute, "drained", func(api.Status) bool { return c.source.isDrained() })
-	until = c.getTrueTime().Add(5 * time.Second).Truncate(time.Second)
+	until = c.services[c.GetMembers()[0]].Node.GetCellTime().Add(8 * time.Second).Truncate(time.Second)
 	c.waitForStatus(time.Minute, "archived", func(api.Status) bool { return c.getArchivedTime().After(until.Add(node.MaxEntryDelay)) })
 	return until
 }
@@ -97,9 +99,17 @@ func (c *archivedCell) newIndexWriter(period time.Duration) *archiveindex.Writer
 }
 
 // writeIndex does what the task of a node does, in no virtual time.
-func (c *archivedCell) writeIndex(period time.Duration) {
+func (c *archivedCell) writeIndex(period time.Duration) error {
 	_, err := c.newIndexWriter(period).WriteDuePeriods(c.t.Context(), c.getArchivedTime().Add(-node.MaxEntryDelay))
-	require.NoError(c.t, err)
+	return err
+}
+
+// writeIndexDuringFaults accepts the failure after a jump of days, which lasts until a checkpoint has the new date.
+func (c *archivedCell) writeIndexDuringFaults(period time.Duration) {
+	err := c.writeIndex(period)
+	if _, isMissing := errors.AsType[*node.MissingWindowError](err); !isMissing {
+		require.NoError(c.t, err)
+	}
 }
 
 // The receiving node stamps an entry, so with skewed clocks the times of a log go back and forth.
@@ -115,7 +125,7 @@ func TestAdjacentWindowsOfArchiveHaveEachViolationOnce(t *testing.T) {
 		c.world.RunFor(20 * time.Second)
 		until := c.finishArchive()
 		c.requireEachViolationOnce(c.checker.alerts[alertCount:], since, until, 3*time.Second)
-		c.writeIndex(2 * time.Second)
+		require.NoError(t, c.writeIndex(2*time.Second))
 		c.requireEachViolationOnce(c.checker.alerts[alertCount:], since, until, 3*time.Second)
 	})
 }
@@ -179,11 +189,11 @@ func TestIndexFollowsAClockThatWasAhead(t *testing.T) {
 			c.jumpClocks(step)
 			for range 3 {
 				c.world.RunFor(simulated.DrawDuration(c.random, 3*time.Second, 7*time.Second))
-				c.writeIndex(period)
+				c.writeIndexDuringFaults(period)
 			}
 		}
 		until := c.finishArchive()
-		c.writeIndex(period)
+		require.NoError(t, c.writeIndex(period))
 		c.requireEachViolationOnce(c.checker.alerts[alertCount:], since, until, 10*time.Second)
 		indexes, err := c.newArchiveSource().Timelines[0].ListIndexes(t.Context(), &c.objects, until.Add(-2*period), archive.EndOfTime)
 		require.NoError(t, err)

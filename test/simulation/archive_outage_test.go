@@ -9,6 +9,7 @@ import (
 
 	"github.com/to-harbor/plimsoll/api"
 	"github.com/to-harbor/plimsoll/internal/base/platform/simulated"
+	"github.com/to-harbor/plimsoll/internal/raftlog/replica/replicatest"
 )
 
 func (c *archivedCell) findLeader() string {
@@ -53,4 +54,41 @@ func TestArchiveCatchesUpAfterLongOutage(t *testing.T) {
 	until := c.getArchivedTime().Add(-5 * time.Second)
 	require.Greater(t, until.Sub(since), time.Hour)
 	c.requireEachViolationOnce(c.checker.alerts[alertCount:], since, until, 2*time.Hour)
+}
+
+// checkIndexDuring writes the index while faults run, and then requires each violation once. It calls endFaults in between.
+func (c *archivedCell) checkIndexDuring(period time.Duration, startFaults, endFaults func()) {
+	since := c.getTrueTime().Truncate(time.Second).Add(time.Second)
+	c.world.RunFor(2 * time.Second)
+	alertCount := len(c.checker.alerts)
+	startFaults()
+	c.scheduleStoreFaults(faultPeriod)
+	for end := c.world.GetElapsed() + faultPeriod + simulated.MaxFaultDuration; c.world.GetElapsed() < end; c.writeIndexDuringFaults(period) {
+		c.world.RunFor(simulated.DrawDuration(c.random, 0, 5*time.Second))
+	}
+	c.isStoreDown, c.storeFaultRate = false, 0
+	endFaults()
+	until := c.finishArchive()
+	require.NoError(c.t, c.writeIndex(period))
+	c.requireEachViolationOnce(c.checker.alerts[alertCount:], since, until, 2*period)
+}
+
+// Several nodes upload attempts of one segment, and some arrive after the index of their time is written.
+func TestIndexHasEachViolationOnceDespiteLateUploads(t *testing.T) {
+	replicatest.RunSeeds(t, 1, func(t *testing.T, seed uint64) {
+		c := startArchivingCell(t, seed)
+		c.checkIndexDuring(3*time.Second, func() { c.flushPeriodically(new(int)) }, func() {})
+	})
+}
+
+// The faults make each clock jump by up to an hour, many times.
+func TestIndexHasEachViolationOnceThroughFaults(t *testing.T) {
+	replicatest.RunSeeds(t, 1, func(t *testing.T, seed uint64) {
+		c := startArchivingCell(t, seed)
+		c.checkIndexDuring(time.Hour, func() { c.ScheduleFaults(faultPeriod, false) }, func() {
+			// No earlier time is later than the end.
+			c.jumpClocks(10 * time.Hour)
+			c.world.RunFor(5 * time.Second)
+		})
+	})
 }
