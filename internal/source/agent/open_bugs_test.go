@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"k8s.io/apimachinery/pkg/watch"
 
 	"github.com/to-harbor/plimsoll/api"
 	"github.com/to-harbor/plimsoll/internal/source/kube/kubetest"
@@ -62,7 +63,7 @@ func TestOpenBugRestoreWithCompactedDifferenceIsMissed(t *testing.T) {
 	t.Skip("expected failure: the commits of the new history have no action, lost window or epoch")
 }
 
-// TestOpenBugChangedMappingLosesCommitsFromEpoch32 is an expected failure. The store has every commit.
+// TestOpenBugChangedMappingLosesCommitsFromEpoch32 is an expected failure for the first commit. Every later one has its verdict.
 func TestOpenBugChangedMappingLosesCommitsFromEpoch32(t *testing.T) {
 	runFixture(t, func(t *testing.T, f *fixture) {
 		lastEpoch := fmt.Sprint(testCluster, "@", maxRemapEpoch)
@@ -73,11 +74,13 @@ func TestOpenBugChangedMappingLosesCommitsFromEpoch32(t *testing.T) {
 		f.requireCurrent(lastEpoch, 1, 0)
 		killed.isDisconnected.Store(true)
 		f.store.SetScope(scopeWithoutPolicies)
-		f.commitOvercommit()
+		firstRevision := f.store.CommitChange(watch.Modified, kubetest.NewNode("first", "8")).Revision
+		violationRevision := f.commitOvercommit()
 		f.startAgent()
 		f.commitNodes(2, convergenceTime)
-		require.Equal(t, 2, f.getRecord(lastEpoch).snapshotCount, "the bug is fixed")
-		require.Empty(t, f.listAlertVersions(), "the bug is fixed")
+		require.Equal(t, []int64{violationRevision}, f.listAlertVersions())
+		require.Empty(t, f.getRecord(lastEpoch).SourceFaults)
+		require.NotContains(t, f.getRecord(lastEpoch).evaluated, firstRevision, "the bug is fixed")
 	})
-	t.Skip("expected failure: the violation is in a lost window")
+	t.Skip("expected failure: the first commit is in a lost window")
 }

@@ -87,11 +87,13 @@ func (f *follower) isRecorded(revision int64) bool {
 	return revision > 0 && f.recorder.FindRevision(revision) == revision
 }
 
-// loadStateAfterLostWindow returns the earliest state that it can for a snapshot, and its revision.
-func (f *follower) loadStateAfterLostWindow(ctx context.Context, connection stream.Connection) (stream.State, int64, error) {
+// loadStateAfterLostWindow returns the earliest state that it can for a snapshot, and its revision. mayHaveHistory reports
+// that the store may still have the commits after the cursor.
+func (f *follower) loadStateAfterLostWindow(ctx context.Context, connection stream.Connection, mayHaveHistory bool) (stream.State, int64, error) {
 	// A former holder has stored its cursor before any snapshot. So a request of it that commits later than receivedVersion was read
 	// has only actions that continue its chain, and the cell reports a source fault if they contradict those that follow here.
-	if revision := f.recorder.FindRevision(max(f.cursor.Version, f.cursor.Revision, f.receivedVersion) + 2); revision > 0 && f.cursor.Version > 0 {
+	earliestRevision := max(f.cursor.Version, f.cursor.Revision, f.receivedVersion) + 2
+	if revision := f.recorder.FindRevision(earliestRevision); revision > 0 && f.cursor.Version > 0 {
 		if state, err := f.loadState(ctx, connection, revision); !errors.Is(err, stream.ErrHistoryLost) {
 			return state, revision, err
 		}
@@ -99,6 +101,11 @@ func (f *follower) loadStateAfterLostWindow(ctx context.Context, connection stre
 	revision, err := f.waitForUnusedRevision(ctx)
 	if err != nil {
 		return nil, 0, err
+	}
+	if mayHaveHistory && earliestRevision < revision {
+		if state, err := f.loadState(ctx, connection, earliestRevision); !errors.Is(err, stream.ErrHistoryLost) {
+			return state, earliestRevision, err
+		}
 	}
 	state, err := f.loadState(ctx, connection, revision)
 	return state, revision, err

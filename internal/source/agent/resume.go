@@ -75,7 +75,7 @@ func (f *follower) restoreState(ctx context.Context, connection stream.Connectio
 		}
 		f.options.Logger.Warn("cannot resume", "cause", err)
 	}
-	state, revision, err := f.loadStateAfterLostWindow(ctx, connection)
+	state, revision, err := f.loadStateAfterLostWindow(ctx, connection, isMappingChanged && !f.canStartEpoch())
 	if err != nil {
 		return nil, err
 	}
