@@ -24,6 +24,10 @@ const (
 	valueUnits      = 4
 )
 
+// incompleteUnits is the charge for an intersection beyond maxIntersectionBoxCount. It exceeds what a tenant may spend, so that only the
+// platform's policies are approximated, whose gap concerns every tenant.
+const incompleteUnits = 1 << 25
+
 // computeCost returns the units of work for copying b.
 func (b box) computeCost() int {
 	cost := boxUnits + len(b.ports)*valueUnits

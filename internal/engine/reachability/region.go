@@ -102,6 +102,9 @@ func (r Region) Intersect(meter Meter, other Region) (common Region, isComplete 
 			}
 		}
 		if len(common) > limit {
+			if meter.HasPortSets() {
+				meter.ChargeWork(incompleteUnits)
+			}
 			return common, false
 		}
 	}
