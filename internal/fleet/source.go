@@ -16,14 +16,19 @@ import (
 )
 
 // sendHistory has the target of move copy the final verdicts and alerts of the cluster name. The pause copies those that are added
-// during the last round, so the rounds go on while they are long and get shorter.
+// during the last round, so the rounds go on while they are long, unless they keep getting longer. One longer round proves nothing:
+// the first can be the end of an earlier request's copy.
 func (m *Mover) sendHistory(ctx context.Context, name string, move api.Move) error {
-	const maxRoundCount, maxLastRoundDuration = 10, 500 * time.Millisecond
-	for roundCount, previousDuration := 1, time.Duration(math.MaxInt64); ; roundCount++ {
+	const maxRoundCount, maxGrowthCount, maxLastRoundDuration = 20, 3, 500 * time.Millisecond
+	previousDuration, growthCount := time.Duration(math.MaxInt64), 0
+	for roundCount := 1; ; roundCount++ {
 		startTime := m.options.GetTime()
 		err := m.cells.CopyHistory(ctx, name, HistoryRequest{Move: move, SourceID: m.node.GetCellID()})
 		duration := m.options.GetTime().Sub(startTime)
-		if err != nil || duration <= maxLastRoundDuration || duration >= previousDuration || roundCount == maxRoundCount {
+		if duration >= previousDuration {
+			growthCount++
+		}
+		if err != nil || duration <= maxLastRoundDuration || growthCount == maxGrowthCount || roundCount == maxRoundCount {
 			return err
 		}
 		previousDuration = duration

@@ -38,5 +38,5 @@ func TestHistoryIsCopiedUntilLittleIsLeftForThePause(t *testing.T) {
 	}
 	require.Less(t, sendHistory(time.Minute, 0.4).backlog, 500*time.Millisecond)
 	require.Equal(t, 1, sendHistory(100*time.Millisecond, 0.4).roundCount)
-	require.Equal(t, 2, sendHistory(time.Minute, 1.1).roundCount)
+	require.Equal(t, 4, sendHistory(time.Minute, 1.1).roundCount)
 }

@@ -1,6 +1,7 @@
 package verdict
 
 import (
+	"bytes"
 	"encoding/json"
 	"errors"
 	"io"
@@ -34,17 +35,28 @@ func getMovedAlertKey(epochName string, version int64) kv.Key {
 	return getMovedAlertsPrefix(name).WithNumber(uint64(number)).WithNumber(uint64(version))
 }
 
-// encodeMovedAlert returns the copy of the alert in line.
+// encodeMovedAlert returns the copy of the alert in line. It parses only the first fields, and copies line as it is, because a move
+// must copy faster than a storm raises alerts.
 func encodeMovedAlert(cell string, line []byte) (kv.Entry, error) {
-	var alert struct {
-		Cluster string
-		Version int64
+	var epochName string
+	var version int64
+	decoder := json.NewDecoder(bytes.NewReader(line))
+	_, err := decoder.Token()
+	for err == nil && (epochName == "" || version == 0) && decoder.More() {
+		var key json.Token
+		switch key, err = decoder.Token(); {
+		case err != nil:
+		case key == "cluster":
+			err = decoder.Decode(&epochName)
+		case key == "version":
+			err = decoder.Decode(&version)
+		default:
+			err = decoder.Decode(new(json.RawMessage))
+		}
 	}
-	if err := json.Unmarshal(line, &alert); err != nil {
-		return kv.Entry{}, err
-	}
-	value, err := json.Marshal(movedAlert{cell, line})
-	return kv.Entry{Key: getMovedAlertKey(alert.Cluster, alert.Version), Value: value}, err
+	quotedCell, _ := json.Marshal(cell) // A string always encodes.
+	value := slices.Concat([]byte(`{"cell":`), quotedCell, []byte(`,"alert":`), bytes.TrimSpace(line), []byte("}"))
+	return kv.Entry{Key: getMovedAlertKey(epochName, version), Value: value}, err
 }
 
 // scanOriginalAlerts passes visit the retained alerts of the cluster name above after, except for repetitions. It returns
