@@ -94,6 +94,8 @@ func (f *failoverFlags) runFailover(command *cobra.Command, survivor *client.Cli
 	defer os.RemoveAll(directory)
 	options := &f.temporary.node
 	options.Name, options.DataDirectory, f.temporary.runtimeDirectory = "failover", filepath.Join(directory, "data"), filepath.Join(directory, "runtime")
+	// This command can be of a later release than the fleet, whose cells would then take none of the clusters.
+	options.KeepsFeatureVersion = true
 	store, err := f.openArchive(ctx, lost)
 	if err != nil {
 		return err

@@ -61,6 +61,8 @@ type testFleet struct {
 	getUtilization func(cell string) float64
 	// recoveryCounts has the number of forced recoveries of each cell, which lose no entry.
 	recoveryCounts map[string]uint64
+	// beforeHandover, unless it is nil, runs in the target of a move from the cell source, once that has the ledger.
+	beforeHandover func(ctx context.Context, source string)
 	// isEnded makes the coroutines that are left return.
 	isEnded bool
 }
@@ -395,6 +397,9 @@ func (f *testFleet) Download(ctx context.Context, cell string, request fleet.Exp
 }
 
 func (f *testFleet) HandOverIncidents(ctx context.Context, cell string, request incident.HandoverRequest) (handover incident.Handover, err error) {
+	if f.beforeHandover != nil {
+		f.beforeHandover(ctx, cell)
+	}
 	err = f.callCell(ctx, cell, func(mover *fleet.Mover) error {
 		handover, err = mover.HandOverIncidents(ctx, request)
 		return err

@@ -11,7 +11,7 @@ import (
 
 // activateFeatureVersion proposes the highest feature version that every member supports, unless it is active.
 func (l *leaderDuties) activateFeatureVersion() {
-	if version, reportCount := l.findSupportedVersion(); reportCount >= len(l.peers.members) {
+	if version, reportCount := l.findSupportedVersion(); reportCount >= len(l.peers.members) && !l.options.KeepsFeatureVersion {
 		l.proposeActivation(version)
 	}
 }

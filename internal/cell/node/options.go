@@ -95,6 +95,8 @@ type Options struct {
 	GetArchivedIndexes func(now time.Time, hasCapacity bool) []uint64
 	// FeatureVersion replaces the constant of that name, to test upgrades.
 	FeatureVersion uint64
+	// KeepsFeatureVersion keeps a cell that has data from activating a later feature version.
+	KeepsFeatureVersion bool
 	// CoreCount sizes the pools of workers. The default is GOMAXPROCS.
 	CoreCount int
 	// GetUtilization returns the node's api.Member.Utilization. It may be nil.
