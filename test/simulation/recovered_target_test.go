@@ -13,7 +13,7 @@ import (
 func (m *fleetMember) GetDataLossID() uint64 { return m.Node.GetDataLossID() + m.getRecoveryCount() }
 
 func TestRandomMovesWithForcedRecoveries(t *testing.T) {
-	replicatest.RunSeeds(t, 2, func(t *testing.T, seed uint64) {
+	replicatest.RunSeeds(t, 4, func(t *testing.T, seed uint64) {
 		runRandomMovesWith(t, seed, func(r *moveRun) {
 			r.recoveryCounts = map[string]uint64{}
 			r.beforeHandover = func(ctx context.Context, source string) {
