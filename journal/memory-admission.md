@@ -43,3 +43,53 @@ and the ledgers have half of the memory.
 ## A wrong guess
 
 The first version treated a queue under 8 MiB as small on any node. With 16 MiB for all ledgers, three drains became small half way, and together took the last tenth. The threshold is now at most 1% of the limit.
+
+## Bounds on what evaluation holds
+
+### Problem
+
+Memory was estimated at admission, for each cluster and for some structures. Testers (models) exhausted every node with acknowledged input in five ways, and each replay did so again.
+
+### Decision
+
+A bound that ends a step, or stops a ledger, changes digests. It must then be gated, and a log of release 0.3.0 replays without it, so its crash loop would stay.
+The bounds are therefore in what changes no result: the layout of an index, spilling, the order of tasks, and when a result is proposed. Each node decides those alone, from what it really holds.
+
+| Bug | Bound | Gated |
+|---|---|---|
+| [Deep volume paths](bugs/deep-volume-paths-exhaust-memory.md) | An index of constant size for each volume | No |
+| [A backlog of violations](bugs/violation-backlog-exhausts-memory.md) | Pools for the output of tasks | No |
+| [Own rules](bugs/own-rules-exhaust-memory.md) | A trial evaluation, and waiting for room | No |
+| [Many gaps](bugs/gaps-in-many-clusters-exhaust-memory.md) | Shares of one total | No |
+| [A ledger's peak](bugs/ledgers-keep-their-peak.md) | Loading it again | No |
+| [Full disks](bugs/alerts-behind-gap-fill-disks.md) | Backlogs are not proposed | No |
+| [Edited annotations](bugs/annotation-edits-fill-ledger.md) | A weight for each holder | Yes |
+| [Delayed warnings](bugs/delayed-warnings-lock-out-clusters.md) | A review ends the delays | Yes |
+
+### Directories of release 0.3.0
+
+Release 0.3.0 ran each load on three nodes of 3 GiB. The new build then started on the same directories. Every acknowledged action got its verdict, with no lost window and no differing digest.
+
+| Load | Release 0.3.0 | Peak of the new build |
+|---|---|---|
+| Deep volume paths | All nodes killed | 166 MiB |
+| A backlog of violations | All nodes killed | 1,651 MiB |
+| 8 million actions behind 1,000 gaps | Two nodes killed | 859 MiB |
+| 12 own rules, which were removed after the start | Ledgers of 1.5 GiB and growing when it was stopped. The machine was too busy for it to reach the kill. | 1,139 MiB |
+
+### Cost
+
+CPU time of one node with 4 cores for each action, in 60 clusters. The builds ran alternately, three times each, on a machine of 32 cores with a load average above 100. The new build has other changes too.
+
+| Load | Release 0.3.0 | New build |
+|---|---|---|
+| Batches of 6 safe actions | 12.5, 12.6, 12.5 µs | 11.4, 13.9, 13.2 µs |
+| Batches of 1,000 safe actions | 1.76, 1.64, 1.65 µs | 1.67, 1.77, 1.86 µs |
+| A storm, in which every second action alerts | 13.8, 13.1, 12.8 µs | 14.4, 14.0, 14.5 µs |
+
+The storm costs about 8% more. The other differences are within the noise.
+
+### Two loads together
+
+With ledgers at 72% of their limit, the backlog of 450,000 violations peaked at 2,286 MiB, and every action got its verdict. On that busy machine, a quiet cluster's verdicts took 1.7 s in the median, and up to 7 s.
+No longer mix of loads and faults has been run.
