@@ -10,7 +10,9 @@ Each top-level file records one design decision: the problem, every attempt with
 - [Kubernetes agent: memory](agent-memory.md)
 - [Alert storms](alert-storms.md)
 - [The archive](archive.md)
-- [Time in the archive](archive-time.md)
+- [Order and time in the archive](archive-time.md)
+- [The tenants of each breach](breach-tenants.md)
+- [Limits for one object and one tenant](object-limits.md)
 - [Failing over a lost cell](failover.md)
 - [The writer's identity](audit-stream.md)
 - [Authority as a grant with a term](authority.md)
