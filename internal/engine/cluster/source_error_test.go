@@ -244,6 +244,16 @@ func TestNearStrayVersionWithoutHeartbeatsReadsAsALoss(t *testing.T) {
 	}
 }
 
+func TestOpenBugNearStrayVersionLeavesLaterActionsUnchecked(t *testing.T) {
+	c := newPublishedCluster(t)
+	c.sendActions(newSafeAction("a", 999, 1000))
+	c.timeOutGap(c.getState())
+	c.timeOutGap(c.getState())
+	c.sendActions(newSafeAction("a", 2, 3))
+	c.requireVerdict(3, api.OutcomeUnchecked)
+	t.Skip("expected failure: an action that links to the chain does not retract the stray one")
+}
+
 func TestManyWaitingSnapshotsDrainInLinearMemory(t *testing.T) {
 	measureAllocatedBytes := func(snapshotCount int64) uint64 {
 		var snapshots []action.Action
