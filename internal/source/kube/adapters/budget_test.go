@@ -132,3 +132,28 @@ func TestLargeObjectsOfOneTenantShareItsSlots(t *testing.T) {
 	c.ApplyEvent(c.Store.CommitChange(watch.Deleted, newWideService("dev", 0)))
 	require.NotContains(t, c.FormatCoverage(), "some objects")
 }
+
+func TestManyEgressRulesLeaveTheirSenderConfined(t *testing.T) {
+	const policyFormat = `{apiVersion: networking.k8s.io/v1, kind: NetworkPolicy, metadata: {namespace: %s, name: egress}, spec: {policyTypes: [Egress], egress: [%s]}}`
+	const rulesFormat = `{to: [{podSelector: {matchLabels: {app: a%d}}}]}, {to: [{namespaceSelector: {matchLabels: {kubernetes.io/metadata.name: %s}}}], ports: [{port: 1%[1]d}]},`
+	c := kubetest.NewCluster(t)
+	for _, name := range []string{"acme", "globex", "initech"} {
+		namespace := kubetest.NewNamespace(name, name)
+		namespace.Labels[corev1.LabelMetadataName] = name
+		c.RequirePut(namespace)
+		c.RequirePut(kubetest.ParseObject(t, fmt.Sprintf(policyFormat, name, "")))
+	}
+	for _, name := range []string{"acme", "globex"} {
+		pod := kubetest.BindPod(kubetest.NewPod(name, name, "1"), "a")
+		pod.Status.Phase = corev1.PodRunning
+		c.RequirePut(pod)
+	}
+	for _, receiver := range []string{"kube-system", "initech"} {
+		var rules strings.Builder
+		for index := range 1500 {
+			fmt.Fprintf(&rules, rulesFormat, index, receiver)
+		}
+		c.RequirePut(kubetest.ParseObject(t, fmt.Sprintf(policyFormat, "acme", rules.String())))
+		require.Equal(t, receiver == "initech", strings.Contains(c.FormatCoverage(), "very large egress rules"))
+	}
+}

@@ -2,6 +2,7 @@ package adapters
 
 import (
 	"fmt"
+	"maps"
 	"slices"
 	"strconv"
 
@@ -23,8 +24,8 @@ import (
 // maxOpenSenders bounds the open senders that a put_policy lists by name.
 const maxOpenSenders = 256
 
-// maxGrantCost bounds the work for one pass over a grant. That is about 300 peers.
-const maxGrantCost = 1 << 14
+// maxGrantCost bounds the work for one pass over a grant. That is about 500 pairs of a rule and a peer.
+const maxGrantCost = 1 << 15
 
 const dnsPort = 53
 
@@ -49,6 +50,8 @@ type sender struct {
 type grant struct {
 	sender tenantNamespace
 	region reachability.Region
+	// isWidened reports that region has more connections than the rules allow.
+	isWidened bool
 }
 
 // senderQuery asks for the tenants' namespaces that selector matches.
@@ -201,6 +204,9 @@ func publishSender(c *Context, object *corev1.Namespace) {
 			}
 			if granted.region = granted.region.Bind(c, reachability.SubjectNamespace, namespace.labels); len(granted.region) > 0 {
 				inboundGrants.Publish(c, namespace.name, granted)
+				if granted.isWidened {
+					c.AddExampleGap("network-exposed and network-unprotected take very large egress rules to allow all pods and ports of the namespaces that they name; senders", granted.sender.name)
+				}
 			}
 		}
 	}
@@ -218,31 +224,43 @@ func publishGrants(c *Context, namespace tenantNamespace, policies []reachabilit
 	if !isComplete || !allowed.CanListSelectors(c, reachability.PeerNamespace) {
 		return false
 	}
-	var keys []string
-	var named reachability.Region
+	named, namedCount := map[string]reachability.Region{}, 0
 	for index := range allowed {
 		part := allowed[index : index+1]
 		if partKeys, isOpen := listGrantKeys(c, namespace.tenant, part); !isOpen {
-			keys, named = append(keys, partKeys...), append(named, part...)
+			namedCount++
+			c.ChargeWork(len(partKeys) * elementUnits)
+			for _, key := range slices.Compact(slices.Sorted(slices.Values(partKeys))) {
+				named[key] = append(named[key], part...)
+			}
 		} else if rest, _ := part.Intersect(c, nonDNSConnections); len(rest) > 0 {
 			return false
 		}
 	}
-	if len(named) < len(allowed) {
+	if namedCount < len(allowed) {
 		c.AddExampleGap("network-exposed and network-unprotected ignore egress rules for DNS, although they reach port 53 or pods with the label k8s-app=kube-dns in every namespace; senders", namespace.name)
 	}
-	// Each receiver evaluates the grant, at the cost of its own tenant. A wider one can only add this sender to a violation.
-	if named.ComputeCost() > maxGrantCost && c.Options.FeatureVersion.Has(feature.BoundedEgress) {
-		c.AddExampleGap("network-exposed takes very large egress rules to allow all pods and ports of the namespaces that they name; senders", namespace.name)
-		if named = named.Project(c, reachability.PeerNamespace); named.ComputeCost() > maxGrantCost {
-			return false
-		}
-	}
-	granted := grant{namespace, named.Reverse()}
-	for _, key := range slices.Compact(slices.Sorted(slices.Values(keys))) {
-		grants.Publish(c, key, granted)
+	for _, key := range slices.Sorted(maps.Keys(named)) {
+		grants.Publish(c, key, newGrant(c, namespace, named[key]))
 	}
 	return true
+}
+
+// newGrant returns the grant of allowed, whose receivers share one key. They evaluate it at the cost of their own tenant, so a large
+// one keeps only its namespaces, or if those are too many, only that key.
+func newGrant(c *Context, sender tenantNamespace, allowed reachability.Region) grant {
+	if allowed.ComputeCost() <= maxGrantCost || !c.Options.FeatureVersion.Has(feature.BoundedEgress) {
+		return grant{sender: sender, region: allowed.Reverse()}
+	}
+	var widened reachability.Region
+	groups := allowed.GroupByScope(c, reachability.PeerNamespace)
+	for _, key := range slices.Sorted(maps.Keys(groups)) {
+		widened = append(widened, groups[key][:1].Project(c, reachability.PeerNamespace)...)
+	}
+	if widened.ComputeCost() > maxGrantCost {
+		widened = reachability.AllConnections
+	}
+	return grant{sender: sender, region: widened.Reverse(), isWidened: true}
 }
 
 // listGrantKeys returns the keys of the receivers in allowed, or reports that it reaches other tenants without naming a label.
