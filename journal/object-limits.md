@@ -30,6 +30,9 @@ Summing exact costs would mean evaluating every object in full before refusing i
 and ends there without one. The cost of a tenant is at most 128 KiB for each check of each object, plus 256 times 1 MiB and 8 times 8 MiB. Size and work have separate limits, because
 the platform's policies can make each of a tenant's thousands of pods slow without making it large.
 
+The first version charged the platform's denials to the tenant all the same. On a real API server, an AdminNetworkPolicy with 100 denials left all but 8 of a tenant's small policies unevaluated.
+Now peers in the policy's own namespace are dropped before the denials split them, and the limit grows with the platform's terms, up to 32 times. On such a cluster a tenant can use that allowance too.
+
 Not bounded: the number of ordinary objects, and the rate of writes. Both are the API server's to limit, with quotas and flow control.
 
 ## Paging

@@ -65,6 +65,23 @@ func (p *Policy) BindNamespace(meter Meter, labels map[string]string) Policy {
 	return bound
 }
 
+// DropPeerNamespace returns p without the alternatives of its rules that require the peer's namespace to have the label key with value.
+func (p *Policy) DropPeerNamespace(key, value string) Policy {
+	isDropped := func(b box) bool {
+		return slices.ContainsFunc(b.constraints, func(c constraint) bool {
+			return c.scope == PeerNamespace && c.key == key && !c.isNegated && !c.allowsAbsence && len(c.values) == 1 && c.values[0] == value
+		})
+	}
+	reduced := *p
+	reduced.Rules = slices.Clone(p.Rules)
+	for index, rule := range p.Rules {
+		reduced.Rules[index].Match = newMatch(rule.Match.isApproximate, func(bound Bound) (Region, bool) {
+			return slices.DeleteFunc(slices.Clone(rule.Match.GetRegion(bound)), isDropped), true
+		})
+	}
+	return reduced
+}
+
 // AppliesToEveryNamespace reports whether BindNamespace would return p as it is, with a subject that is not empty.
 func (p *Policy) AppliesToEveryNamespace() bool {
 	return len(p.Subject.GetRegion(Upper)) > 0 && !p.Subject.hasScope(SubjectNamespace) &&

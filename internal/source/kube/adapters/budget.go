@@ -121,7 +121,18 @@ func (c *Context) raiseLimit() {
 	if !c.State.HasValue(slotGrants.id, request.key) {
 		panic(errLimitExceeded)
 	}
-	b.limit = tier.limit
+	b.extendLimit(tier.limit)
+}
+
+func (b *budget) extendLimit(limit cost) {
+	b.limit = cost{size: max(b.limit.size, limit.size), work: max(b.limit.work, limit.work)}
+}
+
+// allowForPlatformRules extends the limit of a call that applies termCount terms of the platform's policies. They multiply its cost,
+// and the tenant did not write them.
+func (c *Context) allowForPlatformRules(termCount int) {
+	const maxSizeFactor, maxWorkFactor = 8, 32
+	c.budget.extendLimit(cost{size: ordinaryLimit.size * min(1+termCount, maxSizeFactor), work: ordinaryLimit.work * min(1+termCount, maxWorkFactor)})
 }
 
 // FormatPayer returns the tenant of namespace, or a name of its own if it has none. listValues is like State.ListValues.

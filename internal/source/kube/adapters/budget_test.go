@@ -157,3 +157,33 @@ func TestManyEgressRulesLeaveTheirSenderConfined(t *testing.T) {
 		require.Equal(t, receiver == "initech", strings.Contains(c.FormatCoverage(), "very large egress rules"))
 	}
 }
+
+func TestDenialsOfThePlatformDoNotUseUpATenantsLimits(t *testing.T) {
+	for _, example := range []struct {
+		count     int
+		keyFormat string
+	}{{100, "zone: z%d"}, {7, "zone%d: z"}} {
+		var denials strings.Builder
+		for index := range example.count {
+			fmt.Fprintf(&denials, `{action: Deny, from: [{namespaces: {matchLabels: {%s}}}], ports: [{portNumber: {port: %d}}]},`, fmt.Sprintf(example.keyFormat, index), 1000+7*index)
+		}
+		s := scenario{kubetest.NewCluster(t), t}
+		s.RequirePut(kubetest.NewNamespace("acme", "acme"))
+		s.RequirePut(kubetest.NewNamespace("globex", "globex"))
+		s.RequirePut(s.parseObject(`{apiVersion: policy.networking.k8s.io/v1alpha1, kind: AdminNetworkPolicy, metadata: {name: denials},
+			spec: {subject: {namespaces: {}}, ingress: [%s]}}`, denials.String()))
+		const policyFormat = `{apiVersion: networking.k8s.io/v1, kind: NetworkPolicy, metadata: {namespace: acme, name: %s}, spec: {podSelector: {matchLabels: {app: %[1]s}},
+			policyTypes: [Ingress], ingress: [{ports: [{port: 8080}, {port: metrics}], from: [{podSelector: {matchLabels: {app: a}}}, {podSelector: {matchLabels: {app: b}}},
+			{podSelector: {matchLabels: {app: c}}}, {namespaceSelector: {matchLabels: {plimsoll.io/tenant: %s}}}]}]}}`
+		for index := range 10 {
+			s.RequirePut(s.parseObject(policyFormat, fmt.Sprint("a", index), "monitoring"))
+		}
+		s.RequirePut(s.parseObject(policyFormat, "web", "globex"), api.RuleNetworkExposed)
+		for index := range 10 {
+			pod := kubetest.BindPod(kubetest.NewPod("globex", fmt.Sprint("p", index), "1"), "a")
+			pod.Status.Phase = corev1.PodRunning
+			s.ApplyEvent(s.Store.CommitChange(watch.Modified, pod))
+		}
+		require.NotContains(t, s.FormatCoverage(), "some objects")
+	}
+}

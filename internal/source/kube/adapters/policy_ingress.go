@@ -22,9 +22,15 @@ const orderedPoliciesGate = feature.OrderedPolicies
 // implicitPolicyName is that of the put_policy for the senders that no rule decides. No object has such a name.
 const implicitPolicyName = "(no policy)"
 
+// restrictions is the plan of a namespace, with the number of terms in it that cluster-wide objects have.
+type restrictions struct {
+	plan              reachability.Plan
+	platformTermCount int
+}
+
 // ingressPlan is what the pods of a namespace need to know of its policies.
 type ingressPlan struct {
-	plan reachability.Plan
+	restrictions
 	// podSubjects has the connections that cluster-wide objects allow to only some pods, under the keys of GroupByScope.
 	podSubjects map[string]reachability.Region
 }
@@ -35,7 +41,7 @@ var (
 	ingressPlans = NewIndex[*ingressPlan]("ingress plans")
 	// restrictingPlans maps "namespace/name" of a put_policy to the plan of its namespace, if that can change the body. A cluster-wide
 	// object then evaluates only the policies that it affects.
-	restrictingPlans = NewIndex[*reachability.Plan]("plans that restrict a policy")
+	restrictingPlans = NewIndex[*restrictions]("plans that restrict a policy")
 	// namespaceLabels maps each namespace to its labels.
 	namespaceLabels = NewIndex[map[string]string]("namespace labels")
 	// populatedSubjects has the key "namespace/key" while a reachable pod is in that element of podSubjects.
@@ -45,7 +51,9 @@ var (
 )
 
 // closedPlan stands for each plan that leaves no connection undecided, so that a change among those evaluates no pod.
-var closedPlan = &ingressPlan{plan: reachability.NewPlan(reachability.Unmetered, reachability.Lower, []reachability.Policy{{Subject: reachability.Everything, Isolates: true}})}
+var closedPlan = &ingressPlan{restrictions: restrictions{
+	plan: reachability.NewPlan(reachability.Unmetered, reachability.Lower, []reachability.Policy{{Subject: reachability.Everything, Isolates: true}}),
+}}
 
 func init() {
 	register(Adapter{Name: "the order of network policies", Gate: orderedPoliciesGate, Handlers: []Handler{
@@ -90,6 +98,7 @@ func listSelectingObjects(c *Context, namespace tenantNamespace, direction reach
 			}
 		}
 	}
+	c.allowForPlatformRules(len(clusterWide) + countPlatformTerms(clusterWide))
 	addObjects(clusterWide)
 	if len(objects) > 0 || orderedNamespaces.Has(c, namespace.name) {
 		addObjects(namespacedPolicies[direction].List(c, namespace.name))
@@ -112,6 +121,20 @@ func (o *policyObject) bindNamespace(c *Context, labels map[string]string) *poli
 	return &bound
 }
 
+// countPlatformTerms counts the alternatives in the rules of the cluster-wide ones among objects that deny or pass.
+func countPlatformTerms(objects []*policyObject) (count int) {
+	for _, object := range objects {
+		for _, policy := range object.policies {
+			for _, rule := range policy.Rules {
+				if object.namespace == "" && rule.Verdict != reachability.Allow {
+					count += len(rule.Match.GetRegion(reachability.Upper))
+				}
+			}
+		}
+	}
+	return count
+}
+
 func listPolicies(objects []*policyObject) []reachability.Policy {
 	policies := make([]reachability.Policy, 0, len(objects))
 	for _, object := range objects {
@@ -127,7 +150,7 @@ func evaluateIngress(c *Context, labels map[string]string) {
 	if len(objects) == 0 {
 		return
 	}
-	published := &ingressPlan{plan: reachability.NewPlan(c, reachability.Lower, listPolicies(objects))}
+	published := &ingressPlan{restrictions: restrictions{reachability.NewPlan(c, reachability.Lower, listPolicies(objects)), countPlatformTerms(objects)}}
 	hasPass := published.plan.HasPass()
 	mayRestrict := func(policy reachability.Policy) bool { return published.plan.MayRestrict(c, policy) }
 	for _, object := range objects {
@@ -136,7 +159,7 @@ func evaluateIngress(c *Context, labels map[string]string) {
 		}
 		if object.namespace != "" {
 			if object.name != "" && (hasPass || slices.ContainsFunc(object.policies, mayRestrict)) {
-				restrictingPlans.Publish(c, FormatKey(namespace.name, object.name), &published.plan)
+				restrictingPlans.Publish(c, FormatKey(namespace.name, object.name), &published.restrictions)
 			}
 			continue
 		}
@@ -186,7 +209,8 @@ func describeRestrictionGaps(c *Context, namespace string, object *policyObject)
 func emitNamespacedPolicy(c *Context, object *policyObject, selectsAllPods bool) {
 	var plan reachability.Plan
 	if restricting, found := restrictingPlans.Get(c, FormatKey(object.namespace, object.name)); found {
-		plan = *restricting
+		plan = restricting.plan
+		c.allowForPlatformRules(restricting.platformTermCount)
 	}
 	labels, _ := namespaceLabels.Get(c, object.namespace)
 	body := buildPolicyBody(c, object.namespace, object.selectDirection(reachability.Ingress).bindNamespace(c, labels), plan, slices.Clip)
@@ -200,6 +224,10 @@ func buildPolicyBody(c *Context, namespace string, object *policyObject, plan re
 	var allowed reachability.Region
 	var mayMissSenders bool
 	for _, policy := range object.policies {
+		// selectSenders would drop the own pods after each denial has split them.
+		if object.namespace != "" && hasObjectLimits(c) {
+			policy = policy.DropPeerNamespace(corev1.LabelMetadataName, namespace)
+		}
 		region, isComplete := plan.FindAllowed(c, &policy)
 		allowed = append(allowed, region...)
 		mayMissSenders = mayMissSenders || !isComplete || slices.ContainsFunc(policy.Rules, func(rule reachability.Rule) bool {
@@ -278,6 +306,7 @@ func findUndecidedIngress(c *Context, pod *corev1.Pod) reachability.Region {
 	if !found {
 		return reachability.AllConnections
 	}
+	c.allowForPlatformRules(published.platformTermCount)
 	podLabels := getPolicyLabels(c, pod)
 	for _, key := range slices.Sorted(maps.Keys(published.podSubjects)) {
 		if len(published.podSubjects[key].Bind(c, reachability.SubjectPod, podLabels)) > 0 {
