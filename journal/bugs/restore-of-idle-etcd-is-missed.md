@@ -10,8 +10,10 @@
 
 **Rejected.** Starting an epoch whenever the newest write is compacted would page at each restart of an agent in an idle cluster.
 
+**A regression,** found by an independent tester (a model). After Leases had moved to a second etcd, no agent resumed, because that etcd lacked the digest's revision. The agent now checks the revision sequence before each read (`TestLeasesOfAnotherStoreHaveNoDigest`).
+
 **Remaining.** Without the permission, or if the restored etcd has compacted the digest's revision too, nothing that the agent can read differs between the histories.
 
 **Test.** `TestLeasesShowARestoreWhoseDifferenceIsCompacted` in `internal/source/agent`, and `TestLeasesShowTheRestartOfAnIdleAPIServer` in `internal/source/kube/apiserver`.
 
-**Cost.** One list of one namespace every 2 s for each agent, and about 70 bytes in the cursor.
+**Cost.** One list of one namespace and three empty lists every 2 s for each agent, and about 70 bytes in the cursor.

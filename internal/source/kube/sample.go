@@ -32,6 +32,7 @@ func (s *state) takeSamples(ctx context.Context, connectionCount int64) {
 			case err != nil, countConnections(source) != connectionCount: // The watches handle both.
 			case digest == 0:
 				interval = unreadableSampleInterval
+				s.sample.Store(nil)
 			default:
 				s.sample.Store(&stream.Witness{Revision: revision, Hash: digest})
 			}

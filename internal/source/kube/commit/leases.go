@@ -19,7 +19,7 @@ var Leases = &Kind{
 type LeaseSource interface {
 	Source
 	// ReadLeaseDigest returns the sum of HashLease over the namespace kube-system at exactly revision. It returns 0 if the
-	// credentials do not permit that, or revision is compacted.
+	// credentials do not permit that, Leases are in another store, or revision is compacted.
 	ReadLeaseDigest(ctx context.Context, revision int64) (uint64, error)
 }
 
