@@ -89,7 +89,7 @@ func (f *remediateFlags) remediateIncident(command *cobra.Command, cell *client.
 		printUncheckedCluster(command, &status)
 		command.PrintErrln(outdatedPlanNotice)
 		return exitUnchecked
-	case status.CoverageLost:
+	case response.LacksCoverage(&status, &incident):
 		// The ledger keeps the objects of a kind that the source cannot read, so a holder may have ended.
 		command.PrintErrln(display.Escape(fmt.Sprintf("Cluster %s has lost the coverage of a rule, and \"plimsoll status\" says why.", name)))
 		command.PrintErrln(outdatedPlanNotice)
@@ -99,7 +99,7 @@ func (f *remediateFlags) remediateIncident(command *cobra.Command, cell *client.
 	case f.apply && f.planID == "" && plan.HasUnknownRole():
 		return fmt.Errorf("the plan evicts a pod whose role is unknown; check it, and pass --plan %s to apply it; nothing was changed", plan.ID)
 	case f.apply && len(plan.Cordons)+len(plan.Evictions) > 0:
-		err = f.applyPlan(command, cell, name, plan)
+		err = f.applyPlan(command, cell, name, &incident, plan)
 	}
 	if err == nil && !plan.ClearsIncident() {
 		return exitViolation
@@ -167,7 +167,7 @@ func (f *remediateFlags) printPlan(output io.Writer, plan *response.Plan) error 
 	return err
 }
 
-func (f *remediateFlags) applyPlan(command *cobra.Command, cell *client.Client, name string, plan *response.Plan) error {
+func (f *remediateFlags) applyPlan(command *cobra.Command, cell *client.Client, name string, incident *api.Incident, plan *response.Plan) error {
 	ctx := command.Context()
 	restConfig, err := f.kubernetes.loadRESTConfig()
 	if err != nil {
@@ -195,16 +195,16 @@ func (f *remediateFlags) applyPlan(command *cobra.Command, cell *client.Client, 
 	if len(plan.Evictions) == 0 {
 		return nil
 	}
-	return f.waitUntilCleared(command, cell, name, plan)
+	return f.waitUntilCleared(command, cell, name, incident, plan)
 }
 
 // waitUntilCleared waits until the cluster is current and has none of the findings that plan clears.
-func (f *remediateFlags) waitUntilCleared(command *cobra.Command, cell *client.Client, name string, plan *response.Plan) error {
+func (f *remediateFlags) waitUntilCleared(command *cobra.Command, cell *client.Client, name string, incident *api.Incident, plan *response.Plan) error {
 	ctx, cancel := context.WithTimeout(command.Context(), f.timeout)
 	defer cancel()
 	cause := errors.New("the cell has not answered")
 	for ticks := time.Tick(clearancePollInterval); ; {
-		err := checkCleared(ctx, cell, name, plan)
+		err := checkCleared(ctx, cell, name, incident, plan)
 		if err == nil {
 			command.PrintErrln("The cell confirms that the conditions which the plan clears have ended.")
 			return nil
@@ -221,7 +221,7 @@ func (f *remediateFlags) waitUntilCleared(command *cobra.Command, cell *client.C
 	}
 }
 
-func checkCleared(ctx context.Context, cell *client.Client, name string, plan *response.Plan) error {
+func checkCleared(ctx context.Context, cell *client.Client, name string, incident *api.Incident, plan *response.Plan) error {
 	status, err := getNewestEpoch(ctx, cell, name)
 	if err != nil {
 		return err
@@ -230,7 +230,7 @@ func checkCleared(ctx context.Context, cell *client.Client, name string, plan *r
 		return fmt.Errorf("cluster %s is unchecked (%s)", name, status.Reason)
 	}
 	// A coverage gap hides the findings of its rules.
-	if status.CoverageLost {
+	if response.LacksCoverage(&status, incident) {
 		return fmt.Errorf("cluster %s has lost the coverage of a rule", name)
 	}
 	return cell.ScanFindings(ctx, api.FindingQuery{IncidentFilter: api.IncidentFilter{Cluster: name}}, func(line api.FindingLine) error {
