@@ -1,7 +1,6 @@
 package cells_test
 
 import (
-	"fmt"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
@@ -11,19 +10,6 @@ import (
 	"github.com/to-harbor/plimsoll/internal/cell/localcell"
 	"github.com/to-harbor/plimsoll/test/harness"
 )
-
-func TestOpenBugGrowingACellOfOneLeavesAHoleInTheArchive(t *testing.T) {
-	cell, operator, url, since := startArchiveWithPod(t)
-	if !*isControl {
-		original := waitForGrant(t, cell, 0)
-		added, err := cell.AddNode()
-		require.NoError(t, err)
-		harness.RunCommand(t, 0, "members", "add", fmt.Sprint(added.Name, "=", added.PeerAddress), "--server", cell.Nodes[0].URL)
-		require.NoError(t, added.Start())
-		waitForGrant(t, cell, original.Term)
-	}
-	skipExpectedFailure(t, countArchiveHoles(t, cell, operator, url, since) > 0, "the archive lacks the time in which a cell of one took a new term")
-}
 
 func TestOpenBugCellWithoutAnArchiveLosesItsAlertsSinceTheBackup(t *testing.T) {
 	cell, operator := harness.StartCell(t, localcell.Options{NodeCount: 1})

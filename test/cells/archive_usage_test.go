@@ -119,3 +119,14 @@ func TestAnotherURLOfTheSameStoreContinuesTheArchive(t *testing.T) {
 	require.Zero(t, countArchiveHoles(t, cell, operator, url, since))
 	cell.Kill() // It writes through link.
 }
+
+func TestGrowingACellOfOneLeavesNoHoleInTheArchive(t *testing.T) {
+	cell, operator, url, since := startArchiveWithPod(t)
+	original := waitForGrant(t, cell, 0)
+	added, err := cell.AddNode()
+	require.NoError(t, err)
+	harness.RunCommand(t, 0, "members", "add", fmt.Sprint(added.Name, "=", added.PeerAddress), "--server", cell.Nodes[0].URL)
+	require.NoError(t, added.Start())
+	waitForGrant(t, cell, original.Term)
+	require.Zero(t, countArchiveHoles(t, cell, operator, url, since))
+}

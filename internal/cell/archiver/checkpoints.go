@@ -30,11 +30,15 @@ func (a *Archiver) startLogs(ctx context.Context, target destination, next curso
 	if err != nil {
 		return err
 	}
+	previous := next
 	next.Destination, next.Sequence = target.getDigest(), next.Sequence+1
 	next.StartIndexes, next.Indexes = source.ListIndexes(), source.ListIndexes()
 	next.recordCut(cut)
 	next.Checkpoint = next.newCheckpointRecord()
 	if err := a.uploadCheckpoint(ctx, target, source, next.Checkpoint, true); err != nil {
+		return err
+	}
+	if err := a.completeFormerTimeline(ctx, target, previous); err != nil {
 		return err
 	}
 	if err := target.timeline.MarkStart(ctx, target.store, next.StartIndexes); err != nil {

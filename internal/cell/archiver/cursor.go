@@ -44,6 +44,8 @@ type cursor struct {
 	Checkpoint checkpointRecord `json:"checkpoint,omitzero"`
 	// NeedsFollower says that the leader's logs do not reach back to Indexes.
 	NeedsFollower bool `json:"needs_follower,omitempty"`
+	// DataLossID is that of the node that has advanced the cursor.
+	DataLossID uint64 `json:"data_loss_id,omitempty"`
 }
 
 // checkpointRecord has the fields of the cursor with which a checkpoint was complete.

@@ -69,7 +69,10 @@ func (a *Archiver) uploadLogs(ctx context.Context, target destination) error {
 		return err
 	}
 	for cutCount := current.CutCount; current.CutCount == cutCount; {
-		next, err := a.uploadSegment(ctx, target, current, cut)
+		next, err := a.putSegment(ctx, target, current, cut)
+		if err == nil {
+			err = a.advanceCursor(ctx, target, next, cut)
+		}
 		if errors.Is(err, replica.ErrCompacted) {
 			if err := a.waitForFollowers(ctx, current); err != nil {
 				return err
@@ -100,8 +103,8 @@ func isSameArchive(ctx context.Context, target destination, current cursor) (boo
 	return target.timeline.HasLogThrough(ctx, target.store, current.Checkpoint.Sequence, current.Sequence)
 }
 
-// uploadSegment archives the entries after current, towards cut, and returns the committed cursor.
-func (a *Archiver) uploadSegment(ctx context.Context, target destination, current cursor, cut node.Cut) (next cursor, err error) {
+// putSegment stores the entries after current, towards cut, and returns the cursor that includes them.
+func (a *Archiver) putSegment(ctx context.Context, target destination, current cursor, cut node.Cut) (next cursor, err error) {
 	next = current
 	next.Sequence, next.Indexes = current.Sequence+1, slices.Clone(current.Indexes)
 	segment := &archive.Segment{Sequence: next.Sequence, Time: cut.Time, Entries: make([][][]byte, len(cut.Indexes))}
@@ -133,7 +136,7 @@ func (a *Archiver) uploadSegment(ctx context.Context, target destination, curren
 	if !segment.IsPartial {
 		next.recordCut(cut)
 	}
-	return next, a.advanceCursor(ctx, target, next, cut)
+	return next, nil
 }
 
 // advanceCursor commits next, which lets the sources drop actions. During the upload, the store may have been emptied,
@@ -150,7 +153,9 @@ func (a *Archiver) advanceCursor(ctx context.Context, target destination, next c
 	if err := target.timeline.CheckFence(ctx, target.store); err != nil {
 		return err
 	}
-	next.NeedsFollower = false
+	if next.NeedsFollower = false; a.Node.GetFeatureVersion().Has(feature.ArchiveTimelineHandover) {
+		next.DataLossID = a.Node.GetDataLossID()
+	}
 	return a.propose(ctx, MachineName, encodeJSON(command{Advance: &next}))
 }
 

@@ -59,7 +59,7 @@ type MissingWindowError struct {
 
 func (e *MissingWindowError) Error() string {
 	if e.From.Equal(e.To) {
-		return "a restored cell has taken over at " + archive.FormatTime(e.From) + ", and a window cannot span that"
+		return "a restored or grown cell has started a new timeline at " + archive.FormatTime(e.From) + ", and a window cannot span that"
 	}
 	message := "the time after " + archive.FormatTime(e.From) + " is missing from the archive"
 	if !e.To.IsZero() {
