@@ -13,6 +13,8 @@
 | Wait only while every majority has such a disk | The backlog resumed by itself. The node whose checkpoints came last fell to 0 bytes, while the others had room. |
 | Also wait up to 2 minutes for any disk | The backlog resumed by itself, and no disk fell below 42 MiB. |
 
-**Tests.** `TestBacklogOfAlertsWaitsForDiskSpace`, `TestBacklogOfAlertsWaitsOnlyBrieflyForAMinorityOfTheDisks`.
+**Regression,** found by an independent tester (a model). The waiting alerts filled the pools for the output of tasks, so a cluster with 200 safe actions waited too. They now have a bound of their own.
+
+**Tests.** `TestBacklogsThatWaitForDiskSpaceStopNoOtherCluster`, `TestBacklogOfAlertsWaitsForDiskSpace`, `TestBacklogOfAlertsWaitsOnlyBrieflyForAMinorityOfTheDisks`.
 
 **Cost.** A cluster with such a backlog reads `unchecked` while it waits.

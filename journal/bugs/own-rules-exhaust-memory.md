@@ -16,6 +16,12 @@ The conditions of a rebuild are merged in portions of 65,536.
 The same growth follows when the rules come first, and then the snapshots of many clusters. So under own rules, a task that is not small waits while the ledgers are a quarter above their limit.
 The findings of one snapshot are still unbounded, since they are one step.
 
-**Tests.** `TestOwnRulesWhoseFindingsDoNotFitAreRefused`, `TestCommittedOwnRulesWaitForMemoryAndLoseNothing`, `TestSnapshotsThatBreakOwnRulesWaitForMemoryAndLoseNothing`.
+**Regressions,** found by an independent tester (a model).
+
+- An edit of a rule counted as a new rule, so narrowing one was refused. The estimate now subtracts the rules that are replaced.
+- A cluster whose findings alone exceed the limit of the ledgers stayed stopped after the rules were removed. A removed configuration may now use three quarters of `--memory-limit`.
+  Beyond that it is still open, and needs a higher limit: skipping the step would change its digest, and taking it would end the node.
+
+**Tests.** `TestEditOfOwnRulesCountsOnlyWhatItAdds`, `TestRemovedOwnRulesMayBrieflyExceedTheLimitOfTheLedgers`, `TestOwnRulesWhoseFindingsDoNotFitAreRefused`, `TestCommittedOwnRulesWaitForMemoryAndLoseNothing`, `TestSnapshotsThatBreakOwnRulesWaitForMemoryAndLoseNothing`.
 
 **Cost.** New rules are evaluated up to three times. The refusal in the case above takes 1.3 s. Nothing is added to an action.

@@ -119,6 +119,6 @@ func (n *Node) listMemoryWarnings() []string {
 	if len(names) == 0 {
 		return nil
 	}
-	return []string{fmt.Sprintf("%d clusters, such as %s, have stopped because the findings of own rules do not fit: remove those rules, or raise --memory-limit",
+	return []string{fmt.Sprintf("%d clusters, such as %s, have stopped because the findings of own rules do not fit: remove those rules, and raise --memory-limit if that is not enough",
 		len(names), names[0])}
 }

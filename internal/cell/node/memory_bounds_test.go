@@ -73,6 +73,23 @@ func TestBacklogOfAlertsWaitsForDiskSpace(t *testing.T) {
 	require.Len(t, c.readAlerts("n1"), alertCount+1)
 }
 
+func TestBacklogsThatWaitForDiskSpaceStopNoOtherCluster(t *testing.T) {
+	c := startCell(t, 1, func(options *Options) { options.MemoryLimitBytes = 128 << 20 })
+	c.setAvailableSpace("n1", 1.5)
+	for index := range 10 {
+		storm := buildStorm(fmt.Sprint("storm", index), 2500)
+		require.NoError(t, c.submitActions("n1", storm[:4800]...))
+		c.RunFor(100 * time.Millisecond)
+		require.NoError(t, c.submitActions("n1", storm[4800:]...))
+		c.RunFor(time.Second)
+	}
+	require.Empty(t, c.readAlerts("n1"))
+	require.NoError(t, c.submitActions("n1", buildBinds("small", 1, 200)...))
+	c.waitUntilChecked("small", 200)
+	c.setAvailableSpace("n1", 3)
+	c.waitUntilChecked("storm9", 5001)
+}
+
 func TestBacklogOfAlertsWaitsOnlyBrieflyForAMinorityOfTheDisks(t *testing.T) {
 	const alertCount = 4000
 	c := startCell(t, 3, useDefaults)
@@ -163,6 +180,37 @@ func TestCommittedOwnRulesWaitForMemoryAndLoseNothing(t *testing.T) {
 		require.Empty(t, c.getClusterStatus("n1", fmt.Sprint("cluster", index)).LostWindows)
 	}
 	require.Empty(t, c.nodes["n1"].Status().Warnings)
+}
+
+func TestEditOfOwnRulesCountsOnlyWhatItAdds(t *testing.T) {
+	c := startPodCell(t)
+	require.NoError(t, c.applyConfig("n1", buildPodRules(4, "pod.name == 'absent'"), 1))
+	c.RunFor(time.Second)
+	edited := buildPodRules(4, "pod.name == 'other'")
+	require.NoError(t, c.runRequest(func(done func(error)) { c.nodes["n1"].checkConfigGrowthAsync(edited, done) }))
+}
+
+// isCheckedAfterRuleRemoval applies and removes ruleCount rules, which each pod of one cluster breaks, and whose findings do not fit.
+func isCheckedAfterRuleRemoval(t *testing.T, ruleCount int) bool {
+	const podCount = 4000
+	c := startCell(t, 1, func(options *Options) { options.MemoryLimitBytes = 8 << 20 })
+	require.NoError(t, c.submitActions("n1", buildBinds(testCluster, 1, podCount)...))
+	require.NoError(t, c.applyConfig("n1", buildPodRules(ruleCount, "pod.name == 'absent'"), 1))
+	c.RunFor(time.Second)
+	require.Contains(t, fmt.Sprint(c.nodes["n1"].Status().Warnings), "the findings of own rules do not fit")
+	require.NoError(t, c.applyConfig("n1", &config.Config{}, 2))
+	require.NoError(t, c.submitActions("n1", buildBinds(testCluster, podCount+1, podCount+1)...))
+	c.RunFor(5 * time.Second)
+	return c.getClusterStatus("n1", testCluster).CheckedVersion == podCount+1
+}
+
+func TestRemovedOwnRulesMayBrieflyExceedTheLimitOfTheLedgers(t *testing.T) {
+	require.True(t, isCheckedAfterRuleRemoval(t, 11))
+}
+
+func TestOpenBugRemovedOwnRulesThatExceedTheMemoryKeepTheirClusterStopped(t *testing.T) {
+	require.False(t, isCheckedAfterRuleRemoval(t, 30), "the bug is fixed: remove its known issue")
+	t.Skip("expected failure")
 }
 
 func TestSnapshotsThatBreakOwnRulesWaitForMemoryAndLoseNothing(t *testing.T) {

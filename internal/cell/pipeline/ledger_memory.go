@@ -28,9 +28,19 @@ func (p *Pipeline) isMemoryLow() bool {
 	return p.options.TotalLedgerBytes > 0 && p.memory.heapBytes > p.options.TotalLedgerBytes/2
 }
 
-// hasRoomForGrowth reports whether the ledgers stay below the size at which they stop, if one grows by growthBytes.
-func (p *Pipeline) hasRoomForGrowth(growthBytes int64) bool {
-	return p.load.LedgerBytes+p.memory.growthBytes+growthBytes <= ingest.ComputeStopBytes(p.options.TotalLedgerBytes)
+// hasRoomForGrowth reports whether the ledgers stay below the size at which they stop, if the next step of r applies its
+// configuration. One that the log replaces by fewer rules takes its memory only briefly, and may use three quarters of the node's.
+func (r *runner) hasRoomForGrowth() bool {
+	p := r.pipeline
+	limitBytes := ingest.ComputeStopBytes(p.options.TotalLedgerBytes)
+	if r.hasFewerRulesInLog() {
+		limitBytes = p.options.MemoryLimitBytes / 4 * 3
+	}
+	return p.load.LedgerBytes+p.memory.growthBytes+r.summary.growthBytes <= limitBytes
+}
+
+func (r *runner) hasFewerRulesInLog() bool {
+	return r.dispatcher.state.getConfigure().CountOwnRules() < r.summary.ownRuleCount
 }
 
 // hasRoomForFindings reports whether a task of r that is not small may start. Admission reserves nothing for the findings of own
@@ -49,14 +59,14 @@ func (r *runner) hasRoomForFindings() bool {
 
 // approachesRuleRemoval reports whether the runner's log has a configuration with fewer own rules, towards which it can proceed.
 func (r *runner) approachesRuleRemoval() bool {
-	return r.machine != nil && r.summary.growthBytes == 0 && r.dispatcher.state.getConfigure().CountOwnRules() < r.summary.ownRuleCount
+	return r.machine != nil && r.summary.growthBytes == 0 && r.hasFewerRulesInLog()
 }
 
 // admitGrowth reports whether the ledgers have room for the next task of r. Otherwise r is scheduled again at the next tick.
 // Other nodes may take its steps meanwhile, since waiting changes no result.
 func (r *runner) admitGrowth(isSmall bool) bool {
 	p := r.pipeline
-	if growthBytes := r.summary.growthBytes; growthBytes > 0 && p.hasRoomForGrowth(growthBytes) || growthBytes == 0 && (isSmall || r.hasRoomForFindings()) {
+	if growthBytes := r.summary.growthBytes; growthBytes > 0 && r.hasRoomForGrowth() || growthBytes == 0 && (isSmall || r.hasRoomForFindings()) {
 		return true
 	}
 	if !r.awaitsGrowth {

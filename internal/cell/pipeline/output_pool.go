@@ -39,6 +39,8 @@ type outputPool struct {
 	// waiting has the runners in the order of their turns, and runnableBytes the sum of their ingest.Load.RunnableBytes.
 	waiting       []*runner
 	runnableBytes int64
+	// isClosed is set while the output that waits for disk space leaves no memory for the pool.
+	isClosed bool
 }
 
 // poolState is a runner's part of the pools.
@@ -46,16 +48,18 @@ type poolState struct {
 	// pool has the runner's pooledBytes, of which reservedBytes stand for its running task. It can be nil.
 	pool                       *outputPool
 	pooledBytes, reservedBytes int64
+	// heldBytes is the runner's output while that waits for disk space. No pool has it then.
+	heldBytes int64
 	// awaitedPool has the runner in its queue, unless it is nil. hasPoolTurn is set from then until a task starts.
 	awaitedPool *outputPool
 	hasPoolTurn bool
 }
 
-func (o *outputPool) isFull() bool { return o.usedBytes >= o.limitBytes }
+func (o *outputPool) isFull() bool { return o.isClosed || o.usedBytes >= o.limitBytes }
 
 // getBlockedBytes returns the input of the waiting runners if they wait for publication rather than for cores.
 func (o *outputPool) getBlockedBytes() int64 {
-	if o.usedBytes-o.reservedBytes >= o.limitBytes/2 {
+	if o.isClosed || o.usedBytes-o.reservedBytes >= o.limitBytes/2 {
 		return o.runnableBytes
 	}
 	return 0
@@ -110,9 +114,10 @@ func (r *runner) reserveOutput(pool *outputPool, reservedBytes int64) {
 		former.usedBytes -= r.pooledBytes
 		former.reservedBytes -= r.reservedBytes
 	}
+	r.updateHeldBytes()
 	if r.pool = cmp.Or(pool, r.pool); r.pool != nil {
 		r.reservedBytes = min(reservedBytes, r.pool.limitBytes/2)
-		r.pooledBytes = min(r.outputBytes+reservedBytes, r.pool.limitBytes/2)
+		r.pooledBytes = min(r.outputBytes-r.heldBytes+reservedBytes, r.pool.limitBytes/2)
 		r.pool.usedBytes += r.pooledBytes
 		r.pool.reservedBytes += r.reservedBytes
 	}

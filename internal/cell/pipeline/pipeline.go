@@ -86,6 +86,8 @@ type Pipeline struct {
 	pinnedBytes int64
 	load        ingest.Load
 	outputBytes int64
+	// heldBytes is the part of outputBytes that waits for disk space.
+	heldBytes int64
 
 	// dispatchedAt is when scheduleDispatch last read the logs.
 	dispatchedAt       time.Duration

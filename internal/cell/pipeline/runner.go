@@ -111,9 +111,9 @@ type machineSummary struct {
 }
 
 func summarizeMachine(machine *cluster.Cluster) machineSummary {
-	growthBytes := machine.GetAwaitedGrowthBytes()
+	growthBytes, configure := machine.GetAwaitedGrowth()
 	return machineSummary{
-		heapBytes: machine.MeasureLedgerHeap(), growthBytes: growthBytes, ownRuleCount: machine.GetConfigure().CountOwnRules(),
+		heapBytes: machine.MeasureLedgerHeap(), growthBytes: growthBytes, ownRuleCount: configure.CountOwnRules(),
 		position: machine.Position(), addedIndex: machine.AddedIndex(), state: machine.State(), waiting: machine.MeasureWaiting(),
 		hasWork: machine.HasWork(), isLarge: growthBytes > 0 || machine.HasWork() && machine.IsNextStepLarge(), pinnedBytes: int64(machine.MeasurePinnedBytes()),
 	}
@@ -231,7 +231,7 @@ func (r *runner) enqueueEntry(index uint64, data []byte) error {
 
 // isBlocked reports whether the runner's steps wait for the publication of earlier ones.
 func (r *runner) isBlocked() bool {
-	return r.outputBytes >= maxOutputBytes || r.outputBytes >= minOutputBytes && r.pipeline.outputBytes >= maxTotalOutputBytes
+	return r.heldBytes > 0 || r.outputBytes >= maxOutputBytes || r.outputBytes >= minOutputBytes && r.pipeline.outputBytes-r.pipeline.heldBytes >= maxTotalOutputBytes
 }
 
 // schedule starts the runner's next task or read, if it has one and may run it.

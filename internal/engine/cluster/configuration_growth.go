@@ -31,12 +31,13 @@ func (c *Cluster) exceedsGrowthLimit() bool {
 	return false
 }
 
-// GetAwaitedGrowthBytes returns the Resources.GrowthBytes that the next step has been found to need, or 0.
-func (c *Cluster) GetAwaitedGrowthBytes() int64 {
-	if c.isDraining() || len(c.queue) == 0 {
-		return 0
+// GetAwaitedGrowth returns the Resources.GrowthBytes that the next step has been found to need, with its configuration, or
+// else 0 and the present one.
+func (c *Cluster) GetAwaitedGrowth() (int64, *Configure) {
+	if c.isDraining() || len(c.queue) == 0 || c.queue[0].growthBytes == 0 {
+		return 0, c.state.Configure
 	}
-	return c.queue[0].growthBytes
+	return c.queue[0].growthBytes, c.queue[0].Configure
 }
 
 // CountOwnRules accepts nil.

@@ -39,8 +39,8 @@ func (l *Ledger) rebuildOwnRules(output *Output) {
 	mergeEvents()
 }
 
-// EstimateConfigureGrowth returns about what Configure would add to CountBytes, through the conditions of the own rules that
-// the ledger lacks. It evaluates those on every subject.
+// EstimateConfigureGrowth returns about what Configure would add to CountBytes: the conditions of the own rules that the ledger
+// lacks, less those of the rules that they replace. It evaluates both on every subject.
 func (l *Ledger) EstimateConfigureGrowth(evaluation *config.Evaluation, featureVersion int) int64 {
 	if len(evaluation.OwnRules) == 0 {
 		return 0
@@ -49,12 +49,23 @@ func (l *Ledger) EstimateConfigureGrowth(evaluation *config.Evaluation, featureV
 	context := &batch.Context{Heap: offheap.NewHeap(), Purpose: batch.Rebuild}
 	defer context.Heap.Hold()()
 	context.Settings = settings.New(l.cluster, evaluation, featureVersion, &context.Rules)
-	added := slices.DeleteFunc(slices.Clone(context.Settings.ListOwnRules()), func(rule config.OwnRule) bool {
-		return slices.ContainsFunc(l.context.Settings.ListOwnRules(), func(present config.OwnRule) bool {
-			return present.Name == rule.Name && present.GetDefinition() == rule.GetDefinition()
+	estimateDifference := func(listed, excluded []config.OwnRule) int64 {
+		listed = slices.DeleteFunc(slices.Clone(listed), func(rule config.OwnRule) bool {
+			return slices.ContainsFunc(excluded, func(other config.OwnRule) bool {
+				return other.Name == rule.Name && other.GetDefinition() == rule.GetDefinition()
+			})
 		})
-	})
-	return ownrules.New(context, l.cluster, added, nil, contents{&l.pipeline}).EstimateConditionBytes()
+		for _, rule := range listed {
+			context.Rules.Ensure(rule.Name)
+		}
+		return ownrules.New(context, l.cluster, listed, nil, contents{&l.pipeline}).EstimateConditionBytes()
+	}
+	before, after := l.context.Settings.ListOwnRules(), context.Settings.ListOwnRules()
+	addedBytes := estimateDifference(after, before)
+	if addedBytes == 0 {
+		return 0
+	}
+	return max(addedBytes-estimateDifference(before, after), 0)
 }
 
 // ListUsage returns what each tenant holds under the fleet limits, by config.FleetMeasure.GetID.
