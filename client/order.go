@@ -95,6 +95,8 @@ type clusterOrder struct {
 	lastEpoch        string
 	lastVersion      int64
 	lastPredecessors []*orderTicket
+	// highestVersion is that of all actions of lastEpoch.
+	highestVersion int64
 	// epochPredecessors includes every unacknowledged batch with an action from before the change to lastEpoch.
 	epochPredecessors []*orderTicket
 	// tickets includes every unacknowledged batch that has an action of the cluster, oldest first.
@@ -172,6 +174,7 @@ func (c *clusterOrder) addAction(ticket *orderTicket, a *action.Action) {
 		c.tickets, ticket.clusters = append(c.tickets, ticket), append(ticket.clusters, c)
 	}
 	if a.Cluster != c.lastEpoch {
-		c.lastEpoch = strings.Clone(a.Cluster)
+		c.lastEpoch, c.highestVersion = strings.Clone(a.Cluster), 0
 	}
+	c.highestVersion = max(c.highestVersion, a.Version)
 }

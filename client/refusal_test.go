@@ -1,7 +1,9 @@
 package client
 
 import (
+	"bytes"
 	"fmt"
+	"io"
 	"net/http"
 	"slices"
 	"sync"
@@ -86,21 +88,47 @@ func TestActionsOfRefusedClusterWaitInTheSender(t *testing.T) {
 	sender := newTestSender(t, SenderOptions{}, cell.fakeNode)
 	refused, healthy := newActions("refused", 40), newActions("healthy", 40)
 	require.NoError(t, sender.Add(t.Context(), refused[0], healthy[0]))
-	require.Eventually(t, func() bool {
-		sender.mutex.Lock()
-		defer sender.mutex.Unlock()
-		return sender.order["refused"].isRefused()
-	}, waitTimeout, pollInterval)
+	waitForRefusal(t, sender)
 	for index := 1; index < len(refused); index++ {
 		require.NoError(t, sender.Add(t.Context(), refused[index], healthy[index]))
 		sender.Heartbeat("refused", refused[index].Version)
 		cell.waitForActions(t, healthy[:index+1])
 	}
-	require.Equal(t, int64(1), cell.maxRefusedVersion.Load(), "the number of retried batches must not grow")
+	require.LessOrEqual(t, cell.maxRefusedVersion.Load(), int64(2), "the number of retried batches must not grow")
 
 	cell.refusedNames.Clear()
 	require.NoError(t, sender.Flush(t.Context()))
 	require.Equal(t, sortIDs(slices.Concat(refused, healthy)), listIDs(false, cell.fakeNode))
+}
+
+// A cell near a limit refuses the actions behind a gap, but accepts the one that fills it.
+func TestRefusedClusterSendsTheActionThatFillsItsGap(t *testing.T) {
+	cell := startRefusingCell(t, "refused")
+	refuseClusters := *cell.override.Load()
+	cell.setHandler(func(w http.ResponseWriter, r *http.Request) {
+		body, _ := io.ReadAll(r.Body)
+		actions, _ := action.ParseBinary(bytes.Clone(body))
+		if slices.ContainsFunc(actions, func(a action.Action) bool { return a.ID() == "refused:1" }) {
+			cell.refusedNames.Clear()
+		}
+		r.Body = io.NopCloser(bytes.NewReader(body))
+		refuseClusters(w, r)
+	})
+	sender, actions := newTestSender(t, SenderOptions{}, cell.fakeNode), slices.Concat(newActions("refused", 4), newActions("healthy", 1))
+	require.NoError(t, sender.Add(t.Context(), actions[1], actions[4]))
+	waitForRefusal(t, sender)
+	for _, index := range []int{2, 3, 0} {
+		require.NoError(t, sender.Add(t.Context(), actions[index]))
+	}
+	cell.waitForActions(t, actions)
+}
+
+func waitForRefusal(t *testing.T, sender *Sender) {
+	require.Eventually(t, func() bool {
+		sender.mutex.Lock()
+		defer sender.mutex.Unlock()
+		return sender.order["refused"].isRefused()
+	}, waitTimeout, pollInterval)
 }
 
 func TestSenderKeepsTheOrderOfEachClusterThroughRefusals(t *testing.T) {

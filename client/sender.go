@@ -103,7 +103,11 @@ func (s *Sender) Add(ctx context.Context, actions ...action.Action) error {
 			}
 		}
 		cluster := s.order.findCluster(a.Cluster)
-		s.selectQueue(shared, cluster).addAction(a, cluster, routes)
+		if a.Version < cluster.highestVersion && a.Cluster == cluster.lastEpoch {
+			shared.addAction(a, cluster, routes) // It can fill the gap because of which the cell refuses the later ones.
+		} else {
+			s.selectQueue(shared, cluster).addAction(a, cluster, routes)
+		}
 	}
 	return s.Err()
 }

@@ -81,7 +81,7 @@ func (q *sendQueue) hasSpace() bool {
 
 func (q *sendQueue) isWindowOpen() bool {
 	if q.cluster != nil && q.cluster.isRefused() {
-		return false
+		return len(q.inFlight) == 0 // A refused batch can wait in the cell for the oldest one of this queue.
 	}
 	return len(q.inFlight) == 0 ||
 		len(q.inFlight) < maxInFlightBatches && q.sentBytes-q.inFlight[0].startOffset < int64(q.sender.options.MaxInFlightBytes)

@@ -252,7 +252,7 @@ func (p *planner) listHolders(s *simulation, finding *api.Finding) (holders []ch
 		listed = []api.Holder{{Pod: finding.Subject.Pod, Claim: finding.Subject.Claim}}
 	}
 	for _, holder := range listed {
-		added := charge{pods: s.listPods(finding.Subject, holder), amount: holder.Charge, version: holder.Version, holder: formatHolder(holder)}
+		added := charge{pods: s.listPods(finding.Subject, holder), amount: holder.Charge, version: holder.Version, holder: holder}
 		for _, id := range added.pods {
 			pod, _ := s.FindPod(id)
 			p.pods[id] = Pod{UID: id, Namespace: pod.Namespace, Name: cmp.Or(pod.Name, id), Node: pod.Node, Tenant: pod.Tenant}
@@ -337,7 +337,7 @@ func (p *planner) evaluatePlan(s *simulation) {
 		}
 		for _, holder := range slices.Backward(holders[index]) {
 			if isStanding && len(holder.pods) == 0 && len(added.HoldersWithoutPod) < rules.MaxHolders {
-				added.HoldersWithoutPod = append(added.HoldersWithoutPod, holder.holder)
+				added.HoldersWithoutPod = append(added.HoldersWithoutPod, formatHolder(holder.holder))
 			}
 		}
 		p.Conditions = append(p.Conditions, added)

@@ -68,11 +68,20 @@ func (l *alertLookup) findAlert(id string) *api.Alert {
 // hasAlerted reports whether the action at version raised an alert for the condition of finding.
 func (l *alertLookup) hasAlerted(finding *api.Finding, version int64) bool {
 	alert := l.findAlert(l.formatID(version))
-	return alert != nil && (listsCondition(alert, finding) || omitsRule(alert, finding))
+	return alert != nil && (findEvidenceIndex(alert, finding) >= 0 || omitsRule(alert, finding))
 }
 
-func listsCondition(alert *api.Alert, finding *api.Finding) bool {
-	return slices.ContainsFunc(alert.Evidence, func(listed api.Evidence) bool {
+// listsCharge reports whether the alert at version, for which hasAlerted is true, shows that held existed then.
+func (l *alertLookup) listsCharge(finding *api.Finding, version int64, held *charge) bool {
+	alert := l.findAlert(l.formatID(version))
+	index := findEvidenceIndex(alert, finding)
+	return index >= 0 && slices.ContainsFunc(alert.Evidence[index].Holders, func(listed api.Holder) bool {
+		return listed.Pod == held.holder.Pod && listed.Claim == held.holder.Claim && listed.Holder == held.holder.Holder && listed.Charge >= held.amount
+	})
+}
+
+func findEvidenceIndex(alert *api.Alert, finding *api.Finding) int {
+	return slices.IndexFunc(alert.Evidence, func(listed api.Evidence) bool {
 		return rules.Find(listed.Rule) != nil && getConditionKey(&listed) == getConditionKey(&finding.Evidence)
 	})
 }
@@ -90,20 +99,32 @@ func hasConditionOf(rule api.Rule, finding *api.Finding) bool {
 // are the newest charges with alerts that do not fit beside the others. If those are too few and no lowered limit explains
 // that, nothing dates the remaining excess.
 func (p *planner) assignExcessRoles(finding *api.Finding, holders []charge, excess *big.Int) {
-	remaining, unalertedCount := new(big.Int).Set(excess), 0
-	for end := len(holders); end > 0 && remaining.Sign() > 0 && unalertedCount < maxUnalertedCharges; {
+	remaining := new(big.Int).Set(excess)
+	var unalerted []charge
+	for end := len(holders); end > 0 && remaining.Sign() > 0 && len(unalerted) < maxUnalertedCharges; {
 		start, _ := slices.BinarySearchFunc(holders, holders[end-1].version, func(c charge, version int64) int { return cmp.Compare(c.version, version) })
 		added := holders[start:end] // One action has added these, in no known order.
 		end = start
 		if !p.lookup.hasAlerted(finding, added[0].version) {
-			unalertedCount++
+			unalerted = append(unalerted, added...)
 			continue
+		}
+		// The alert can be that of a breach which has ended, so a restated charge counts as older only if the alert lists it.
+		provenExcess := new(big.Int).Set(remaining)
+		for index := range unalerted {
+			if !p.lookup.listsCharge(finding, added[0].version, &unalerted[index]) {
+				provenExcess.Sub(provenExcess, big.NewInt(unalerted[index].amount))
+			}
+		}
+		if provenExcess.Sign() <= 0 {
+			break
 		}
 		for _, holder := range added {
 			remaining.Sub(remaining, big.NewInt(holder.amount))
+			provenExcess.Sub(provenExcess, big.NewInt(holder.amount))
 		}
 		assigned, smallest := roleOffender, slices.MinFunc(added, func(a, b charge) int { return cmp.Compare(a.amount, b.amount) })
-		if remaining.Cmp(big.NewInt(-smallest.amount)) <= 0 {
+		if provenExcess.Cmp(big.NewInt(-smallest.amount)) <= 0 {
 			assigned = roleUnknown
 		}
 		for index := range added {
@@ -120,8 +141,12 @@ func (p *planner) assignExcessRoles(finding *api.Finding, holders []charge, exce
 
 // assignConflictRoles orders holders, which are sorted by version, so that the first keeps what it had, and sets the roles of the others.
 func (p *planner) assignConflictRoles(finding *api.Finding, holders []charge) {
-	for index := range holders {
-		if p.lookup.hasAlerted(finding, holders[index].version) {
+	var unalerted []charge
+	for index, holder := range slices.Backward(holders) {
+		mayBeNewer := func(restated charge) bool { return !p.lookup.listsCharge(finding, holder.version, &restated) }
+		if !p.lookup.hasAlerted(finding, holder.version) {
+			unalerted = append(unalerted, holder)
+		} else if index > 0 || !slices.ContainsFunc(unalerted, mayBeNewer) {
 			holders[index].role = roleOffender
 		}
 	}

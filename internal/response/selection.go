@@ -5,6 +5,8 @@ import (
 	"maps"
 	"math/big"
 	"slices"
+
+	"github.com/to-harbor/plimsoll/api"
 )
 
 // maxSearchSteps bounds the charges that the search for the cheapest set of pods examines. It is a covering problem.
@@ -15,9 +17,8 @@ type charge struct {
 	pods    []string
 	amount  int64
 	version int64
-	// holder is text such as "claim acme-prod/train-4".
-	holder string
-	role   role
+	holder  api.Holder
+	role    role
 }
 
 // demand is a counter whose use must fall by excess.
