@@ -74,6 +74,9 @@ func (s *feedSource) execute(ctx context.Context, r *request) (*replyBody, error
 		endSearch()
 		if err == nil {
 			body.cancel = func() { endRequest(nil) }
+			if pool != s.client.homePool {
+				go s.returnHome(requestContext, body.cancel)
+			}
 			return body, nil
 		}
 		endRequest(nil)
@@ -82,6 +85,21 @@ func (s *feedSource) execute(ctx context.Context, r *request) (*replyBody, error
 			return nil, cause
 		case !errors.Is(cause, errFeedOutage):
 			return nil, err
+		}
+	}
+}
+
+// returnHome calls endFeed once Options.Servers answer again. Another cell can lose its contact to theirs.
+func (s *feedSource) returnHome(ctx context.Context, endFeed func()) {
+	for {
+		select {
+		case <-time.After(feedOutageDelay):
+		case <-ctx.Done():
+			return
+		}
+		if cellMap, err := fetchCellMap(ctx, s.cluster, s.client.homePool); err == nil && cellMap.Revision > 0 {
+			s.client.feedCells.fleetPool.Store(nil)
+			endFeed()
 		}
 	}
 }

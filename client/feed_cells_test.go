@@ -5,6 +5,7 @@ import (
 	"net/http"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -39,4 +40,25 @@ func TestFollowersOutlastTheirCell(t *testing.T) {
 		}
 		cancel()
 	}
+}
+
+func TestFleetFollowerReturnsToItsCell(t *testing.T) {
+	home, other := startFakeNode(t), startFakeNode(t)
+	home.setHandler(func(w http.ResponseWriter, r *http.Request) {
+		if r.URL.Path == "/v1/cells" {
+			writeReply(w, http.StatusOK, api.CellMap{Revision: 1})
+		} else {
+			writeReply(w, http.StatusOK, api.FleetAlert{Cell: "home", Alert: &api.Alert{Seq: 1}})
+		}
+	})
+	other.setHandler(func(w http.ResponseWriter, r *http.Request) {
+		writeReply(w, http.StatusOK, api.FleetAlert{})
+		_ = http.NewResponseController(w).Flush()
+		<-r.Context().Done()
+	})
+	c := newTestClient(t, Options{FeedTimeout: time.Hour}, home)
+	c.feedCells.fleetPool.Store(c.listUsablePools([]api.Cell{{Servers: []string{other.URL}}})[0])
+	ctx, cancel := context.WithTimeout(t.Context(), waitTimeout)
+	defer cancel()
+	require.NoError(t, c.FollowFleetAlerts(ctx, "", api.AlertQuery{Limit: 1}, func(api.FleetAlert) error { return nil }))
 }

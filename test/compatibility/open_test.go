@@ -132,7 +132,7 @@ func TestDataDirectoryOpens(t *testing.T) {
 		cell := startNode(t, func(dataDirectory string) {
 			require.NoError(t, os.CopyFS(dataDirectory, os.DirFS(filepath.Join(directory, dataDirectoryName))))
 		})
-		requireState(t, expected.DirectoryState, cell)
+		requireState(t, directory, expected.DirectoryState, cell)
 		requireChainsContinue(t, cell, expected)
 	})
 }
@@ -143,7 +143,7 @@ func TestLogAloneOpens(t *testing.T) {
 		cell := startNode(t, func(dataDirectory string) {
 			require.NoError(t, os.CopyFS(filepath.Join(dataDirectory, "log"), os.DirFS(filepath.Join(directory, dataDirectoryName, "log"))))
 		})
-		requireState(t, expected.DirectoryState, cell)
+		requireState(t, directory, expected.DirectoryState, cell)
 		requireChainsContinue(t, cell, expected)
 	})
 }
@@ -157,7 +157,7 @@ func TestMigratedStateSurvivesARestart(t *testing.T) {
 		cell.Kill()
 		require.NoError(t, cell.Start(t.Context()))
 		waitForEvaluation(t, cell)
-		requireState(t, expected.DirectoryState, cell)
+		requireState(t, directory, expected.DirectoryState, cell)
 		requireChainsContinue(t, cell, expected)
 	})
 }
@@ -175,7 +175,7 @@ func TestBackupRestores(t *testing.T) {
 				}
 			}
 		}
-		requireState(t, expected.BackupState, cell)
+		requireState(t, directory, expected.BackupState, cell)
 		// The backup precedes the replacement of that node, so the present feature version evaluates it.
 		for index, verdict := range expected.FinalVerdicts {
 			if filepath.Base(directory) == "v0.2.0" && verdict.ID == replacedNodeCluster+":5" {

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"math"
 	"net/http"
+	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
@@ -70,19 +71,19 @@ func readState(t *testing.T, cellClient *client.Client) (state cellState) {
 const replacedNodeCluster = "case35.eu-1"
 
 // retainedLimitClusters have, in the fixtures of releases 0.2.0 and 0.3.0, a node and a pool that are checked against retained limits.
-var retainedLimitClusters = []string{"case25.eu-1", "case26.eu-1"}
+var retainedLimitClusters = map[string]string{"v0.2.0": "case25.eu-1", "v0.3.0": "case26.eu-1"}
 
 // removeActivationResults removes the two findings and the incident that the activation of a feature version can add to
 // those fixtures. It advances each cluster's clock, so the retained limits and the replaced node's excess become overdue.
-func removeActivationResults(state *cellState) {
+func removeActivationResults(release string, state *cellState) {
 	for _, prefix := range []string{"node1/gpu has had no complete inventory", "node1 has published no gpu"} {
 		state.Findings = deleteFirstMatch(state.Findings, func(finding api.Finding) bool {
-			return slices.Contains(retainedLimitClusters, finding.Cluster) && finding.Rule == api.FindingCapacityWithdrawn && strings.HasPrefix(finding.Summary, prefix)
+			return finding.Cluster == retainedLimitClusters[release] && finding.Rule == api.FindingCapacityWithdrawn && strings.HasPrefix(finding.Summary, prefix)
 		})
 	}
 	for index, status := range state.Clusters {
 		state.Clusters[index].Findings = deleteFirstMatch(status.Findings, func(count api.FindingCount) bool {
-			return slices.Contains(retainedLimitClusters, status.Cluster) && count.Rule == api.FindingCapacityWithdrawn && count.Count == 2
+			return status.Cluster == retainedLimitClusters[release] && count.Rule == api.FindingCapacityWithdrawn && count.Count == 2
 		})
 	}
 	state.Incidents = deleteFirstMatch(state.Incidents, func(incident api.Incident) bool {
@@ -99,10 +100,10 @@ func deleteFirstMatch[Element any](elements []Element, matches func(Element) boo
 
 // requireState requires that the cell answers with every field of expected. It may add fields that the release which
 // wrote expected did not have.
-func requireState(t *testing.T, expected cellState, cell *localcell.Cell) {
+func requireState(t *testing.T, directory string, expected cellState, cell *localcell.Cell) {
 	t.Helper()
 	actual := readState(t, cell.Nodes[0].Client)
-	removeActivationResults(&actual)
+	removeActivationResults(filepath.Base(directory), &actual)
 	for _, state := range []cellState{expected, actual} {
 		// A release may assign a cluster to other logs, and an open incident describes what stands at the time of reading.
 		for index := range state.Clusters {

@@ -326,11 +326,13 @@ func TestArchiveDoesNotAdvanceInStoreWithoutItsTimeline(t *testing.T) {
 		require.NoError(t, c.objects.DeleteAll(t.Context(), ""))
 		emptiedAt := simulated.Epoch.Add(world.GetElapsed())
 		world.RunFor(20 * time.Second)
+		require.NotZero(t, c.getArchivedTime())
 		require.Less(t, c.getArchivedTime().Sub(emptiedAt), 10*time.Second)
 		return objects
 	}
 	requireRestorable := func(timeout time.Duration) {
 		stalledAt := c.getArchivedTime()
+		require.NotZero(t, stalledAt)
 		c.waitForStatus(timeout, "archived again", func(api.Status) bool { return c.getArchivedTime().After(stalledAt) })
 		source := c.newArchiveSource()
 		source.Warn = func(err error) { t.Error(err) }

@@ -16,6 +16,16 @@ type portSetMeter struct{ unmetered }
 
 func (portSetMeter) HasPortSets() bool { return true }
 
+// testMeter is that of the running test.
+var testMeter Meter = portSetMeter{}
+
+// runWithEachMeter runs test with port sets, and without them, as before feature version 4.
+func runWithEachMeter(t *testing.T, test func(*testing.T)) {
+	for _, testMeter = range []Meter{Unmetered, portSetMeter{}} {
+		t.Run(fmt.Sprint("port sets ", testMeter.HasPortSets()), test)
+	}
+}
+
 // connection is one concrete TCP connection.
 type connection struct {
 	labels [4]map[string]string
@@ -30,9 +40,9 @@ type predicate struct {
 
 func (r Region) containsConnection(c connection) bool {
 	for scope, labels := range c.labels {
-		r = r.Bind(portSetMeter{}, Scope(scope), labels)
+		r = r.Bind(testMeter, Scope(scope), labels)
 	}
-	common, _ := r.Intersect(portSetMeter{}, MatchPorts("TCP", c.port, c.port).lower)
+	common, _ := r.Intersect(testMeter, MatchPorts("TCP", c.port, c.port).lower)
 	return len(common) > 0
 }
 
@@ -58,13 +68,13 @@ func drawPredicate(t *rapid.T, scopes []Scope, depth int) predicate {
 		}
 	case form == 4:
 		inner := drawPredicate(t, scopes, depth-1)
-		return predicate{inner.match.Not(portSetMeter{}), func(c connection) bool { return !inner.isMatch(c) }}
+		return predicate{inner.match.Not(testMeter), func(c connection) bool { return !inner.isMatch(c) }}
 	case form == 5:
 		a, b := drawPredicate(t, scopes, depth-1), drawPredicate(t, scopes, depth-1)
-		return predicate{a.match.And(portSetMeter{}, b.match), func(c connection) bool { return a.isMatch(c) && b.isMatch(c) }}
+		return predicate{a.match.And(testMeter, b.match), func(c connection) bool { return a.isMatch(c) && b.isMatch(c) }}
 	default:
 		a, b := drawPredicate(t, scopes, depth-1), drawPredicate(t, scopes, depth-1)
-		return predicate{a.match.Or(portSetMeter{}, b.match), func(c connection) bool { return a.isMatch(c) || b.isMatch(c) }}
+		return predicate{a.match.Or(testMeter, b.match), func(c connection) bool { return a.isMatch(c) || b.isMatch(c) }}
 	}
 }
 
@@ -81,7 +91,9 @@ func drawConnection(t *rapid.T) (c connection) {
 	return c
 }
 
-func TestBoundsEncloseTheMatch(t *testing.T) {
+func TestBoundsEncloseTheMatch(t *testing.T) { runWithEachMeter(t, checkBoundsEncloseTheMatch) }
+
+func checkBoundsEncloseTheMatch(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		drawn := drawPredicate(t, allScopes, 4)
 		for range 20 {
@@ -89,10 +101,10 @@ func TestBoundsEncloseTheMatch(t *testing.T) {
 			isCertain, isPossible := drawn.match.GetRegion(Lower).containsConnection(c), drawn.match.GetRegion(Upper).containsConnection(c)
 			require.True(t, !isCertain || drawn.isMatch(c))
 			require.True(t, isPossible || !drawn.isMatch(c))
-			isSelected := slices.ContainsFunc(drawn.match.lower.ListSelectors(portSetMeter{}, PeerNamespace), func(selector action.Selector) bool {
+			isSelected := slices.ContainsFunc(drawn.match.lower.ListSelectors(testMeter, PeerNamespace), func(selector action.Selector) bool {
 				return selector.Matches(action.NewLabels(c.labels[PeerNamespace]))
 			})
-			require.Equal(t, len(drawn.match.lower.Reverse().Bind(portSetMeter{}, SubjectNamespace, c.labels[PeerNamespace])) > 0, isSelected)
+			require.Equal(t, len(drawn.match.lower.Reverse().Bind(testMeter, SubjectNamespace, c.labels[PeerNamespace])) > 0, isSelected)
 		}
 	})
 }
@@ -131,7 +143,9 @@ nextTier:
 	return true
 }
 
-func TestPlanAgreesWithFirstMatch(t *testing.T) {
+func TestPlanAgreesWithFirstMatch(t *testing.T) { runWithEachMeter(t, checkPlanAgreesWithFirstMatch) }
+
+func checkPlanAgreesWithFirstMatch(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		namespace, tiers, isExact := labelGenerator.Draw(t, "namespace"), make([][]modelPolicy, 3), true
 		var policies []Policy
@@ -150,20 +164,20 @@ func TestPlanAgreesWithFirstMatch(t *testing.T) {
 					isExact = isExact && !rule.match.isApproximate
 				}
 				if policy.AppliesToEveryNamespace() {
-					require.Equal(t, policy.Subject.GetRegion(Upper), policy.Subject.Bind(portSetMeter{}, SubjectNamespace, namespace).GetRegion(Upper))
+					require.Equal(t, policy.Subject.GetRegion(Upper), policy.Subject.Bind(testMeter, SubjectNamespace, namespace).GetRegion(Upper))
 				}
 				tiers[tierIndex] = append(tiers[tierIndex], policy)
-				policies = slices.Insert(policies, 0, policy.BindNamespace(portSetMeter{}, namespace))
+				policies = slices.Insert(policies, 0, policy.BindNamespace(testMeter, namespace))
 			}
 		}
 		for _, bound := range []Bound{Lower, Upper} {
-			plan := NewPlan(portSetMeter{}, bound, policies)
-			allowed, isComplete := plan.FindUnrestricted(portSetMeter{})
+			plan := NewPlan(testMeter, bound, policies)
+			allowed, isComplete := plan.FindUnrestricted(testMeter)
 			require.False(t, plan.IsolatesEveryPod() && len(allowed) > 0, "an isolated pod has an unrestricted connection")
 			for _, policy := range policies {
-				region, isPolicyComplete := plan.FindAllowed(portSetMeter{}, &policy)
-				if !plan.MayRestrict(portSetMeter{}, policy) {
-					unrestricted, _ := Plan{bound: bound}.FindAllowed(portSetMeter{}, &policy)
+				region, isPolicyComplete := plan.FindAllowed(testMeter, &policy)
+				if !plan.MayRestrict(testMeter, policy) {
+					unrestricted, _ := Plan{bound: bound}.FindAllowed(testMeter, &policy)
 					require.Equal(t, unrestricted, region)
 				}
 				allowed, isComplete = slices.Concat(allowed, region), isComplete && isPolicyComplete
@@ -185,20 +199,24 @@ func TestPlanAgreesWithFirstMatch(t *testing.T) {
 	})
 }
 
-func TestExponentialDifferenceIsIncomplete(t *testing.T) {
+func TestExponentialDifferenceIsIncomplete(t *testing.T) { runWithEachMeter(t, checkExponentialDifferenceIsIncomplete) }
+
+func checkExponentialDifferenceIsIncomplete(t *testing.T) {
 	policy := Policy{Subject: Everything}
 	for index := range 40 {
-		pair := MatchLabel(PeerPod, fmt.Sprint("a", index), action.OperatorExists).And(portSetMeter{}, MatchLabel(PeerPod, fmt.Sprint("b", index), action.OperatorExists))
+		pair := MatchLabel(PeerPod, fmt.Sprint("a", index), action.OperatorExists).And(testMeter, MatchLabel(PeerPod, fmt.Sprint("b", index), action.OperatorExists))
 		policy.Rules = append(policy.Rules, Rule{Deny, pair})
 	}
-	allowed, isComplete := NewPlan(portSetMeter{}, Lower, []Policy{policy}).FindUnrestricted(portSetMeter{})
+	allowed, isComplete := NewPlan(testMeter, Lower, []Policy{policy}).FindUnrestricted(testMeter)
 	require.False(t, isComplete)
 	require.Len(t, allowed, maxBoxCount)
 }
 
-func TestNamedPortMayBeAnyNumber(t *testing.T) {
+func TestNamedPortMayBeAnyNumber(t *testing.T) { runWithEachMeter(t, checkNamedPortMayBeAnyNumber) }
+
+func checkNamedPortMayBeAnyNumber(t *testing.T) {
 	overlaps := func(a, b Match) bool {
-		common, _ := a.lower.Reverse().Intersect(portSetMeter{}, b.lower)
+		common, _ := a.lower.Reverse().Intersect(testMeter, b.lower)
 		return len(common) > 0
 	}
 	require.True(t, overlaps(MatchNamedPort("TCP", "http"), MatchPorts("TCP", 80, 80)))

@@ -75,8 +75,8 @@ func TestScripts(t *testing.T) {
 	}
 }
 
-func (s *script) runSteps(t *testing.T, variant string, interrupt func(c *kubetest.Cluster, index int)) {
-	c := kubetest.NewCluster(t)
+func (s *script) runSteps(t *testing.T, variant string, interrupt func(c *kubetest.Cluster, index int), configure ...func(*adapters.Options)) {
+	c := kubetest.NewCluster(t, configure...)
 	for index, step := range s.steps {
 		if !step.isLost {
 			interrupt(c, index)
@@ -313,4 +313,10 @@ func applyMergePatch(target, patch any) any {
 		}
 	}
 	return fields
+}
+
+func TestScriptsOfFeatureVersion3(t *testing.T) {
+	for _, s := range readScripts(t, "testdata/feature-version-3.txt") {
+		s.runSteps(t, s.name, func(*kubetest.Cluster, int) {}, selectRelease030)
+	}
 }
