@@ -89,7 +89,9 @@ CPU time of one node with 4 cores for each action, in 60 clusters. The builds ra
 
 The storm costs about 8% more. The other differences are within the noise.
 
-### Two loads together
+### Loads together
 
 With ledgers at 72% of their limit, the backlog of 450,000 violations peaked at 2,286 MiB, and every action got its verdict. On that busy machine, a quiet cluster's verdicts took 1.7 s in the median, and up to 7 s.
-No longer mix of loads and faults has been run.
+
+For 20 minutes, 30 clusters sent a random mix of backlogs of violations, peaks of pods, deep volumes and gaps: 38.9 million actions, with 23 kills and pauses of single nodes. No node exceeded 2,267 MiB.
+Every action was checked, with no lost window and no differing digest. The verdicts were not compared with a model. A quiet cluster's verdicts took 0.01 s in the median and 0.89 s at the 99th percentile. The slowest of 1,931 took 32 s, for a reason that was not investigated.
