@@ -104,7 +104,7 @@ func (i *inboundMove) prepare(ctx context.Context) error {
 	// this cell acknowledges no action of the cluster.
 	if isAdopted, err := i.checkAdopted(ctx); err != nil {
 		return err
-	} else if isAdopted && i.getState().isUnknown(i.name) {
+	} else if isAdopted && i.node.GetDataLossID() != 0 && i.getState().isUnknown(i.name) {
 		// A node that found the arrival incomplete after the loss of data may have yet to commit its Drop.
 		return i.newDiscardedError()
 	}

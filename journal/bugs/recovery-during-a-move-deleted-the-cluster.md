@@ -9,3 +9,5 @@
 **Test.** `TestRecoveryOfTheTargetAtAnyStepKeepsTheCluster` in `internal/cell/server`.
 
 **Cost.** One more read of the control log in each move's pause. An interrupted move is cancelled by its source after 5 to 10 s, even if it could have finished.
+
+The refusal first applied to a migrated cell too, whose first confirmation knows no move. `TestMigrationDuringAMove` then saw its move cancelled. It now needs a `DataLossID`, as the drop does.

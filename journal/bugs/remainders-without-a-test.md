@@ -1,0 +1,24 @@
+# Open parts of bugs that have no test yet
+
+These are what the fixes of feature version 4 left, as their authors reported it. None has an expected-failure test, so the known issues do not list them.
+
+| Area | What remains |
+|---|---|
+| The key for terms | It is stored in clear. With a `write` token it still stops a cell. |
+| Moves with an archive | A store that is down refuses every move. A slow one can pause a cluster for 10 s in each of five attempts. |
+| Access | A token holder can use up the connections. An ID token above 32 KiB gets 431. Two issuers that publish one key are not compared. An empty field of a JSON body means "absent". |
+| Tenants' objects | A tenant's write rate and number of ordinary objects have no bound. Its approximated Calico or Antrea policy keeps other tenants' incidents open. |
+| `holders` | A query copies its cluster's ledger, and nothing reserves that memory. |
+| Sources | A source cannot find its cell's successor if every cell that it knew 30 s earlier is gone. |
+| Index periods of release 0.3.0 | `usage` reads them until they are rebuilt. |
+| Repeated pages | An alert can repeat at a change of epoch with a late request. After a restore, alerts in flight get another `raised_at`. |
+| Catch-up | From reading: a node whose leader has truncated the entries that it needs copies a checkpoint, whatever history its peers have. |
+| The console | The text of a failed acknowledgement. |
+
+Two observations have no cause yet. `TestNewClustersGoToTheirPinOrTheLeastLoadedCell` failed once at a load average above 150, and then passed 45 runs.
+In a 20-minute mix of loads with 23 node faults, one alert of the quiet cluster took 32 s.
+
+## A cursor without a generation
+
+Refusing every such cursor in a new cell would close the last case of [that bug](../requests-and-their-history.md#a-cursor-without-a-generation). It was not built.
+It would stop each reader that stores only `seq`, as the manual allows, on every new installation. The skip needs a reader that stays away until the new feed has passed its cursor; one that polls earlier gets 409.
