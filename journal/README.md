@@ -125,6 +125,7 @@ These are reviews and measurements. The patches beside them hold designs that we
 - [Faults on separate machines](studies/separate-machine-faults.md)
 - [Stateful trace tests](studies/trace-tests.md)
 - [The whole path under faults](studies/whole-path.md)
+- [What the fixes of feature version 4 cost the main job](studies/cost-of-feature-version-4.md)
 
 ## Bugs
 
