@@ -199,7 +199,9 @@ func checkPlanAgreesWithFirstMatch(t *testing.T) {
 	})
 }
 
-func TestExponentialDifferenceIsIncomplete(t *testing.T) { runWithEachMeter(t, checkExponentialDifferenceIsIncomplete) }
+func TestExponentialDifferenceIsIncomplete(t *testing.T) {
+	runWithEachMeter(t, checkExponentialDifferenceIsIncomplete)
+}
 
 func checkExponentialDifferenceIsIncomplete(t *testing.T) {
 	policy := Policy{Subject: Everything}
