@@ -10,4 +10,4 @@
 
 **Test.** `TestReadersOfIncidentsKeepNoCopyOfTheList`, `TestSlowReadersOfLargeDocumentsShareABudget`.
 
-**Cost.** A list is no longer of one moment. Each incident that is open throughout is in it.
+**Cost.** The subjects in a list are no longer of one moment. At first nothing in it was, which was [a bug](incident-list-mixes-moments.md).

@@ -82,11 +82,14 @@ func (r *Record) newEvent(position uint64, cursor *Cursor) Event {
 	}
 	if position == r.OpenedEvent && r.Resolution != "" {
 		event.IsOutdated = true
-		event.Incident.Resolution = ""
-		event.Incident.ResolvedAt = time.Time{}
-		event.Incident.Closed = nil
+		clearResolution(&event.Incident)
 	}
 	return event
+}
+
+// clearResolution makes described read as it did before its resolution.
+func clearResolution(described *api.Incident) {
+	described.Resolution, described.ResolvedAt, described.Closed = "", time.Time{}, nil
 }
 
 // passesFilter reports whether the record passes under its own rule, or under that of a member of subjects.

@@ -11,7 +11,7 @@ import (
 )
 
 // List returns the open incidents that match filter, newest first. If includeResolved is set, the retained resolved
-// ones follow. Each has its state of some moment during the call.
+// ones follow. Which are open, and each group with its members, are as at the start of the call. Subjects can be newer.
 func (t *Tracker) List(filter api.IncidentFilter, includeResolved bool) []api.Incident {
 	return slices.Collect(t.Iterate(filter, includeResolved))
 }
@@ -26,19 +26,39 @@ func (t *Tracker) ListOutlines(filter api.IncidentFilter, includeResolved bool) 
 	return slices.Collect(t.iterateRecords(filter, includeResolved, (*Record).describeOutline))
 }
 
+// listEntry has what a record can change after the start of a list, and on which other records of that list depend.
+type listEntry struct {
+	record           *Record
+	isOpen, hasGroup bool
+}
+
+func newListEntry(record *Record) listEntry {
+	if record.Membership != nil && record.Resolution == "" {
+		record = new(*record)
+		record.Membership = record.Membership.clone()
+	}
+	return listEntry{record: record, isOpen: record.Resolution == "", hasGroup: record.Group != ""}
+}
+
 // iterateRecords holds t.mutex for one incident at a time, so that it does not delay the publisher.
 func (t *Tracker) iterateRecords(filter api.IncidentFilter, includeResolved bool, describe func(*Record) api.Incident) iter.Seq[api.Incident] {
-	readRecord := func(id string) (described api.Incident, isListed bool) {
+	readEntry := func(entry listEntry) (described api.Incident, isListed bool) {
 		defer t.lockForList()()
-		record := t.state.recordsByID[id]
-		if record == nil || record.Resolution != "" && !includeResolved || !record.matchesFilter(&filter) {
+		if !entry.record.matchesFilter(&filter) {
 			return described, false
 		}
-		return describe(record), true
+		described = describe(entry.record)
+		if entry.isOpen {
+			clearResolution(&described)
+		}
+		if !entry.hasGroup {
+			described.Group = ""
+		}
+		return described, true
 	}
 	return func(yield func(api.Incident) bool) {
-		for _, id := range t.listIDs(filter.Cluster, includeResolved) {
-			if described, isListed := readRecord(id); isListed && !yield(described) {
+		for _, entry := range t.listEntries(filter.Cluster, includeResolved) {
+			if described, isListed := readEntry(entry); isListed && !yield(described) {
 				return
 			}
 		}
@@ -54,33 +74,34 @@ func (t *Tracker) lockForList() (unlock func()) {
 	}
 }
 
-// listIDs returns those of the incidents of cluster, or of all clusters if it is empty, in the order of List.
-func (t *Tracker) listIDs(cluster string, includeResolved bool) []string {
+// listEntries returns those of the incidents of cluster, or of all clusters if it is empty, in the order of List.
+func (t *Tracker) listEntries(cluster string, includeResolved bool) []listEntry {
 	type opening struct {
-		id   string
-		time time.Time
+		entry listEntry
+		id    string
+		time  time.Time
 	}
 	var openings []opening
-	var resolvedIDs []string
+	var resolvedEntries []listEntry
 	name, _ := action.SplitEpoch(cluster)
 	unlock := t.lockForList()
 	for open := range t.state.iterateOpen() {
 		if action.SelectsCluster(name, open.Cluster) {
-			openings = append(openings, opening{open.ID, open.OpenedAt})
+			openings = append(openings, opening{newListEntry(open), open.ID, open.OpenedAt})
 		}
 	}
 	if includeResolved {
 		for _, resolved := range slices.Backward(t.state.Resolved) {
 			if !t.state.isSuperseded(resolved) {
-				resolvedIDs = append(resolvedIDs, resolved.ID)
+				resolvedEntries = append(resolvedEntries, newListEntry(resolved))
 			}
 		}
 	}
 	unlock()
 	slices.SortFunc(openings, func(a, b opening) int { return cmp.Or(b.time.Compare(a.time), cmp.Compare(a.id, b.id)) })
-	ids := make([]string, 0, len(openings)+len(resolvedIDs))
+	entries := make([]listEntry, 0, len(openings)+len(resolvedEntries))
 	for _, open := range openings {
-		ids = append(ids, open.id)
+		entries = append(entries, open.entry)
 	}
-	return append(ids, resolvedIDs...)
+	return append(entries, resolvedEntries...)
 }
