@@ -26,6 +26,16 @@ func TestLatenciesAreGroupedByDueTime(t *testing.T) {
 	require.Equal(t, latency{1001, 501, 991, 1000, 5000}, measured.Latency)
 }
 
+func TestBusyCoresAreTheFirstOfEachSet(t *testing.T) {
+	o, err := parseOptions([]string{"--cpu-sets=0-7,8-9", "--busy-cores=2"})
+	require.NoError(t, err)
+	require.Equal(t, []int{0, 1, 8, 9}, o.busyCPUs)
+	_, err = parseOptions([]string{"--cpu-sets=0-7,8", "--busy-cores=2"})
+	require.ErrorContains(t, err, `"8", expected a range of at least 2 CPUs`)
+	_, err = parseOptions([]string{"--busy-cores=2"})
+	require.ErrorContains(t, err, "together with --cpu-sets")
+}
+
 func TestBenchmarkVerifiesALocalCell(t *testing.T) {
 	o, err := parseOptions([]string{
 		"--preset=tiny", "--seed=1", "--rate=1000", "--duration=2s", "--jitter=50ms", "--duplicate-rate=0.1",

@@ -1,6 +1,7 @@
 #!/bin/bash
 # Runs loads of bench/loads.sh, by default all, and prints one line for each. It needs jq, and exits with code 1 if a run fails its verification.
-# Latencies are in milliseconds. cpu_us and rss_mib are the highest of the three nodes, and late_ms is the generator's longest delay.
+# Latencies are in milliseconds. cpu_us and rss_mib are the highest of the three nodes.
+# late_p99 and late_max are the generator's own delay, and stolen_s is the CPU time that the hypervisor withheld during the load.
 # Usage: [SEED=N] bench/figures.sh BENCH_EXECUTABLE PLIMSOLL_EXECUTABLE OUTPUT_DIRECTORY [LOAD...]
 set -euo pipefail
 source "$(dirname "$0")/loads.sh"
@@ -11,7 +12,7 @@ summary='"seed=\(.seed) verified=\(.verified) samples=\(.latency.samples) p50=\(
 	+ (.release | if . then " p99_largest=\(.largest.p99_ms) p99_affected=\(.other_affected.p99_ms) p99_healthy=\(.healthy.p99_ms) violations/s=\(.violations_per_second | round)" else "" end)
 	+ (.disturbance | if . then " p99_quiet=\(.latency.p99_ms) relayed/s=\(.checked_per_second | round)" else "" end)
 	+ " checked/s=\(.checked_per_second | round) cpu_us=\([.nodes[].cpu_us_per_action] | max * 10 | round / 10)"
-	+ " rss_mib=\([.nodes[].peak_resident_mib] | max | round) late_ms=\(.max_generator_delay_ms)"'
+	+ " rss_mib=\([.nodes[].peak_resident_mib] | max | round) late_p99=\(.p99_generator_delay_ms) late_max=\(.max_generator_delay_ms) stolen_s=\(.stolen_cpu_seconds | round)"'
 exit_code=0
 for load in "$@"; do
 	mkdir -p "$output_directory/$load"

@@ -10,6 +10,8 @@ declare -A flags_by_load=(
 	[archive]="$reference --duration 30s --pregenerate 30s --serve-argument=--archive-index-period=5s"
 	[bad-release]="--preset bad-release"
 	[bad-release-kill]="--preset bad-release --kill-after 14s"
+	[bad-release-busy]="--preset bad-release --busy-cores 5"
+	[bad-release-busy-kill]="--preset bad-release --busy-cores 5 --kill-after 14s"
 	[many-clusters]="--preset many-clusters --duration 20s"
 	[many-agents]="--preset many-clusters --duration 20s --sender agents"
 	[ten-times]="$ten_times --duration 30s --pregenerate 30s"

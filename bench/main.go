@@ -36,6 +36,7 @@ type options struct {
 	profileDirectory   string
 	senderKind         string
 	hedgeDelay         time.Duration
+	busyCPUs           []int
 }
 
 func parseOptions(arguments []string) (*options, error) {
@@ -61,6 +62,7 @@ func parseOptions(arguments []string) (*options, error) {
 	flags.BoolVar(&o.load.Options.SpreadHeartbeats, "spread-heartbeats", false, "with --sender agents, spread the agents' heartbeats over each second (default: all at once)")
 	flags.BoolVar(&o.cell.isProfiled, "phases", false, "split the latency into phases, and profile the nodes of the local cell")
 	flags.StringVar(&o.profileDirectory, "profile-directory", "", "existing `directory` in which --phases saves each node's CPU profile")
+	busyCoreCount := flags.Int("busy-cores", 0, "number of cores in each of --cpu-sets for which a pinned busy loop competes during the load")
 	flags.BoolVar(&o.printJSON, "json", false, "print the result as JSON")
 	if err := flags.Parse(arguments); err != nil {
 		return nil, err
@@ -68,7 +70,11 @@ func parseOptions(arguments []string) (*options, error) {
 	if err := o.applyPresetDefaults(flags); err != nil {
 		return nil, err
 	}
-	o.load.Options.Relay = o.senderKind != senderAgents
+	var err error
+	if o.busyCPUs, err = listBusyCPUs(o.cell.cpuSets, *busyCoreCount); err != nil {
+		return nil, err
+	}
+	o.load.Options.Relay, o.load.Options.IsolateClusters = o.senderKind != senderAgents, o.backlogCount == 0
 	if o.backlogCount > 0 {
 		o.load.Options.Duration, o.load.Options.Pregenerate = time.Millisecond, time.Millisecond
 		o.load.Options.Rate = float64(o.backlogCount) / time.Millisecond.Seconds()

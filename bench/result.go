@@ -26,6 +26,8 @@ type result struct {
 	CheckedSeconds                float64        `json:"checked_seconds"`
 	CheckedRate                   float64        `json:"checked_per_second"`
 	MaxGeneratorDelayMilliseconds int64          `json:"max_generator_delay_ms"`
+	P99GeneratorDelayMilliseconds int64          `json:"p99_generator_delay_ms"`
+	StolenCPUSeconds              float64        `json:"stolen_cpu_seconds"`
 	Generator                     generatorUsage `json:"generator"`
 	Latency                       latency        `json:"latency"`
 	// Intervals groups the samples by the time at which their action was due.
@@ -57,7 +59,7 @@ func newResult(report load.Report, checkedAfter time.Duration) *result {
 		report: report, StartTime: toUnixSeconds(report.Start), ActionCount: report.ActionCount, RequestBytesPerAction: float64(report.ByteCount) / max(1, count),
 		AcknowledgedSeconds: report.Elapsed.Seconds(), AcknowledgedRate: count / report.Elapsed.Seconds(),
 		CheckedSeconds: checkedAfter.Seconds(), CheckedRate: count / checkedAfter.Seconds(),
-		MaxGeneratorDelayMilliseconds: report.MaxGeneratorDelay.Milliseconds(),
+		MaxGeneratorDelayMilliseconds: report.MaxGeneratorDelay.Milliseconds(), P99GeneratorDelayMilliseconds: report.P99GeneratorDelay.Milliseconds(),
 	}
 }
 
@@ -119,8 +121,9 @@ func (r *result) writeText(output io.Writer) error {
 			n.PeakResidentMiB, n.LogBytesPerAction, n.CheckpointMiB, n.VerdictStoreMiB, n.RefusedRequests, n.FailedScrapes)
 	}
 	fmt.Fprintf(table, "\nload:\t%d actions of %.0f bytes, preset %s, seed %d\n", r.ActionCount, r.RequestBytesPerAction, r.Preset, r.Seed)
-	fmt.Fprintf(table, "generator:\tat most %d ms late; %.1f cores, %.1f GiB allocated, %d garbage collections\n",
-		r.MaxGeneratorDelayMilliseconds, r.Generator.CPUSeconds/r.CheckedSeconds, r.Generator.AllocatedGiB, r.Generator.CollectionCount)
+	fmt.Fprintf(table, "generator:\t%d ms late at p99, and at most %d ms; %.1f cores, %.1f GiB allocated, %d garbage collections\n",
+		r.P99GeneratorDelayMilliseconds, r.MaxGeneratorDelayMilliseconds, r.Generator.CPUSeconds/r.CheckedSeconds, r.Generator.AllocatedGiB, r.Generator.CollectionCount)
+	fmt.Fprintf(table, "stolen:\t%.1f s of CPU time, or %.2f cores\n", r.StolenCPUSeconds, r.StolenCPUSeconds/r.CheckedSeconds)
 	fmt.Fprintf(table, "acknowledged:\t%.0f actions/s, all after %.2f s\n", r.AcknowledgedRate, r.AcknowledgedSeconds)
 	fmt.Fprintf(table, "checked:\t%.0f actions/s, all after %.2f s\n", r.CheckedRate, r.CheckedSeconds)
 	if d := r.Disturbance; d != nil {

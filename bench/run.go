@@ -127,6 +127,7 @@ func (b *benchmark) measureLoad(ctx context.Context) (*result, error) {
 	defer abort(nil)
 	var monitor *resourceMonitor
 	var usageAtStart generatorUsage
+	var stolenSecondsAtStart float64
 	monitoredNodes := b.target.nodes
 	if b.isFleet {
 		monitoredNodes = nil // They do not have this load alone, or all of it.
@@ -148,8 +149,11 @@ func (b *benchmark) measureLoad(ctx context.Context) (*result, error) {
 				abort(err)
 			}
 		}
+		if err := startBusyLoops(ctx, b.busyCPUs); err != nil {
+			abort(err)
+		}
 		log.Print("sending the load")
-		monitor, usageAtStart = startResourceMonitor(ctx, monitoredNodes), readGeneratorUsage()
+		monitor, usageAtStart, stolenSecondsAtStart = startResourceMonitor(ctx, monitoredNodes), readGeneratorUsage(), readStolenSeconds()
 		if b.disturbance != nil {
 			background.Go(func() error {
 				time.Sleep(b.disturbanceOptions.delay)
@@ -187,6 +191,7 @@ func (b *benchmark) measureLoad(ctx context.Context) (*result, error) {
 	}
 	measured := newResult(report, time.Since(report.Start))
 	measured.Generator = readGeneratorUsage().subtract(usageAtStart)
+	measured.StolenCPUSeconds = readStolenSeconds() - stolenSecondsAtStart
 	measured.Nodes = monitor.stop(report.ActionCount)
 	if err = errors.Join(err, background.Wait()); err != nil {
 		return nil, err

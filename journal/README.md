@@ -12,6 +12,7 @@ Each top-level file records one design decision: the problem, every attempt with
 - [The archive](archive.md)
 - [Order and time in the archive](archive-time.md)
 - [The tenants of each breach](breach-tenants.md)
+- [The load generator as an instrument](load-generator.md)
 - [Limits for one object and one tenant](object-limits.md)
 - [Failing over a lost cell](failover.md)
 - [The writer's identity](audit-stream.md)

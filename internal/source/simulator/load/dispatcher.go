@@ -12,7 +12,8 @@ import (
 )
 
 const (
-	// fleetWindowBytes bounds the unacknowledged requests, before compression. Clusters share it by weight.
+	// fleetWindowBytes bounds the unacknowledged requests, before compression. Clusters share it by weight,
+	// unless Options.IsolateClusters is set.
 	fleetWindowBytes = 64 << 20
 	minWindowBytes   = 2 * maxBodyBytes
 	// maxWindowBytes is the default window of a client.Sender.
@@ -39,21 +40,22 @@ type dispatcher struct {
 	lastSendTime time.Time
 	timer        *time.Timer
 	// overdueBody collects the intervals that became due while the window was full.
-	overdueBody       body
-	lastVersion       int64
-	generatorDelay    time.Duration
-	maxGeneratorDelay time.Duration
+	overdueBody    body
+	lastVersion    int64
+	generatorDelay time.Duration
+	delays         *delayHistogram
 }
 
-func newDispatcher(s *stream, sender Sender, requests *errgroup.Group) *dispatcher {
+func newDispatcher(s *stream, sender Sender, requests *errgroup.Group, delays *delayHistogram) *dispatcher {
 	windowBytes := min(max(minWindowBytes, int64(fleetWindowBytes*s.cluster.Weight)), maxWindowBytes)
+	if s.options.IsolateClusters {
+		windowBytes = maxWindowBytes
+	}
 	return &dispatcher{
 		stream: s, sender: sender, requests: requests, lastVersion: s.cluster.LastVersion(),
-		window: semaphore.NewWeighted(windowBytes), timer: time.NewTimer(0),
+		window: semaphore.NewWeighted(windowBytes), timer: time.NewTimer(0), delays: delays,
 	}
 }
-
-func (d *dispatcher) getMaxGeneratorDelay() time.Duration { return d.maxGeneratorDelay }
 
 // dispatchRequests returns when the stream has ended. Once flush is closed, it sends without waiting.
 func (d *dispatcher) dispatchRequests(ctx context.Context, flush <-chan struct{}, start time.Time) error {
@@ -64,16 +66,17 @@ func (d *dispatcher) dispatchRequests(ctx context.Context, flush <-chan struct{}
 	}
 	receiveStart := time.Now()
 	for next := range d.stream.intervals {
-		d.stream.observeReceive()
 		dueTime := start.Add(next.offset)
 		d.generatorDelay = max(0, min(time.Since(dueTime), d.generatorDelay+time.Since(receiveStart)))
-		d.maxGeneratorDelay = max(d.maxGeneratorDelay, d.generatorDelay)
 		if time.Now().Before(dueTime) {
 			if d.waitForBatchInterval(dueTime) && d.waitWhileCongested(dueTime) {
 				d.sendOverdueBody(ctx)
 			}
+			waitStart := time.Now() // It is after dueTime if the window was full.
 			d.waitUntil(ctx, dueTime, flush, heartbeats.C)
+			d.generatorDelay = min(time.Since(dueTime), time.Since(waitStart))
 		}
+		d.delays.recordDelay(d.generatorDelay)
 		for _, body := range next.bodies {
 			d.addOverdueBody(ctx, body)
 		}

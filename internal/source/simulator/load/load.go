@@ -49,6 +49,10 @@ type Options struct {
 	// It is off by default, because heartbeats that all arrive together are a burst that a cell must take too. Set it to
 	// measure thousands of agents without that burst (journal/many-clusters.md).
 	SpreadHeartbeats bool
+	// IsolateClusters gives each cluster the window of a client.Sender, instead of its share of one window for the fleet, and
+	// a queue in which its generator goes on while that is full. It is off by default, because a slow cell then costs memory
+	// and delays the end of an interrupted load. Set it to time a load (journal/load-generator.md).
+	IsolateClusters bool
 	// DiscardState frees each cluster's simulated state once its load is generated, which leaves the garbage collector
 	// little to mark. The fleet can then be verified, but generates no further action.
 	DiscardState bool
@@ -96,8 +100,9 @@ type Report struct {
 	Elapsed time.Duration
 	// TimeShift is the time that pregeneration took. An action was due at its Time plus TimeShift.
 	TimeShift time.Duration
-	// MaxGeneratorDelay is the longest time by which a request was late because it was not yet generated.
-	MaxGeneratorDelay time.Duration
+	// MaxGeneratorDelay is the longest time by which a request was late because it was not yet generated, or because this
+	// process was not running. P99GeneratorDelay is the 99th percentile. Both are in whole milliseconds.
+	MaxGeneratorDelay, P99GeneratorDelay time.Duration
 }
 
 // Populate sends the initial state of fleet as fast as sender accepts it. It uses only options.Encoding and
@@ -129,6 +134,11 @@ func runStreams(ctx context.Context, sender Sender, fleet *simulator.Fleet, opti
 	report := Report{Start: time.Now()}
 	var pregeneration sync.WaitGroup
 	var streams []*stream
+	started := make(chan struct{})
+	getStart := func() time.Time {
+		<-started
+		return report.Start
+	}
 	// The largest clusters come first and keep a core each. With equal shares, the first would end long after the others.
 	slots := make(chan struct{}, len(fleet.Clusters))
 	if options.Pregenerate > 0 {
@@ -138,9 +148,10 @@ func runStreams(ctx context.Context, sender Sender, fleet *simulator.Fleet, opti
 		streams = append(streams, newStream(newSource(cluster, &options, report.Start), sync.OnceFunc(func() {
 			<-slots
 			pregeneration.Done()
-		})))
+		}), getStart))
 	}
-	dispatchers := buildDispatchers(streams, &options, sender, group)
+	delays := new(delayHistogram)
+	dispatchers := buildDispatchers(streams, &options, sender, group, delays)
 	for _, s := range streams {
 		slots <- struct{}{}
 		pregeneration.Add(1)
@@ -158,6 +169,7 @@ func runStreams(ctx context.Context, sender Sender, fleet *simulator.Fleet, opti
 		report.TimeShift = time.Since(report.Start)
 		report.Start = report.Start.Add(report.TimeShift)
 	}
+	close(started)
 	for _, d := range dispatchers {
 		group.Go(func() error { return d.dispatchRequests(sendContext, ctx.Done(), report.Start) })
 	}
@@ -167,28 +179,25 @@ func runStreams(ctx context.Context, sender Sender, fleet *simulator.Fleet, opti
 		report.ActionCount += s.actionCount
 		report.ByteCount += s.byteCount
 	}
-	for _, d := range dispatchers {
-		report.MaxGeneratorDelay = max(report.MaxGeneratorDelay, d.getMaxGeneratorDelay())
-	}
+	report.MaxGeneratorDelay, report.P99GeneratorDelay = delays.getPercentile(100), delays.getPercentile(99)
 	return report, err
 }
 
 // requestDispatcher is a dispatcher or a relay.
 type requestDispatcher interface {
 	dispatchRequests(ctx context.Context, flush <-chan struct{}, start time.Time) error
-	getMaxGeneratorDelay() time.Duration
 }
 
-func buildDispatchers(streams []*stream, options *Options, sender Sender, requests *errgroup.Group) (dispatchers []requestDispatcher) {
+func buildDispatchers(streams []*stream, options *Options, sender Sender, requests *errgroup.Group, delays *delayHistogram) (dispatchers []requestDispatcher) {
 	relayByRelease := map[bool]*relay{}
 	for _, s := range streams {
 		if !options.Relay {
-			dispatchers = append(dispatchers, newDispatcher(s, sender, requests))
+			dispatchers = append(dispatchers, newDispatcher(s, sender, requests, delays))
 			continue
 		}
 		shared := relayByRelease[s.cluster.HasRelease]
 		if shared == nil {
-			shared = newRelay(options, sender, requests)
+			shared = newRelay(options, sender, requests, delays)
 			relayByRelease[s.cluster.HasRelease], dispatchers = shared, append(dispatchers, shared)
 		}
 		shared.streams = append(shared.streams, s)

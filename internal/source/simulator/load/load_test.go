@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -148,6 +149,39 @@ func TestStalledCellDelaysNoCommit(t *testing.T) {
 		require.InEpsilon(t, 25*time.Second, cell.maxDelay, 0.01)
 		require.Zero(t, report.MaxGeneratorDelay)
 	})
+}
+
+func TestStalledCellDoesNotStopTheGenerator(t *testing.T) {
+	bubble.RunTest(t, func(t *testing.T) {
+		fleet, options, err := parseFleet("--duration=10s", "--rate=10000", "--clusters=50", "--nodes=100")
+		require.NoError(t, err)
+		cell := fakeCell{delays: map[string]time.Duration{}, stalledUntil: time.Now().Add(time.Minute)}
+		options.IsolateClusters = true
+		ctx, cancel := context.WithTimeout(t.Context(), 15*time.Second)
+		defer cancel()
+		report, err := load.Run(ctx, &cell, fleet, options)
+		require.ErrorIs(t, err, context.Canceled)
+		require.InEpsilon(t, 100_000, report.ActionCount, 0.05)
+	})
+}
+
+func TestSmallClustersCanHaveTheirOwnWindows(t *testing.T) {
+	for _, isIsolated := range []bool{false, true} {
+		bubble.RunTest(t, func(t *testing.T) {
+			fleet, options, err := parseFleet("--clusters=50", "--nodes=100", "--rate=5000", "--duration=3s")
+			require.NoError(t, err)
+			cell := fakeCell{delays: map[string]time.Duration{}, stalledUntil: time.Now().Add(time.Minute)}
+			var lastSendTime atomic.Int64
+			options.IsolateClusters, options.OnProgress = isIsolated, func(_ string, _ int64, isAcknowledged bool) {
+				if !isAcknowledged {
+					lastSendTime.Store(time.Now().UnixNano())
+				}
+			}
+			_, err = load.Run(t.Context(), &cell, fleet, options)
+			require.NoError(t, err)
+			require.Equal(t, isIsolated, lastSendTime.Load() < cell.stalledUntil.UnixNano())
+		})
+	}
 }
 
 func TestCancellationFlushesTheGeneratedActions(t *testing.T) {

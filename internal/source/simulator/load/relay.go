@@ -24,8 +24,8 @@ type relay struct {
 	window   *semaphore.Weighted
 	streams  []*stream
 	// heads has the next interval of each stream that has not ended.
-	heads             headHeap
-	maxGeneratorDelay time.Duration
+	heads  headHeap
+	delays *delayHistogram
 }
 
 // relayedPart describes the actions of one cluster in a batch.
@@ -39,11 +39,9 @@ type head struct {
 	stream *stream
 }
 
-func newRelay(options *Options, sender Sender, requests *errgroup.Group) *relay {
-	return &relay{options: options, sender: sender, requests: requests, window: semaphore.NewWeighted(maxRelayRequests)}
+func newRelay(options *Options, sender Sender, requests *errgroup.Group, delays *delayHistogram) *relay {
+	return &relay{options: options, sender: sender, requests: requests, window: semaphore.NewWeighted(maxRelayRequests), delays: delays}
 }
-
-func (r *relay) getMaxGeneratorDelay() time.Duration { return r.maxGeneratorDelay }
 
 // dispatchRequests returns when every stream has ended. Once flush is closed, it sends without waiting.
 func (r *relay) dispatchRequests(ctx context.Context, flush <-chan struct{}, start time.Time) error {
@@ -55,12 +53,13 @@ func (r *relay) dispatchRequests(ctx context.Context, flush <-chan struct{}, sta
 	heap.Init(&r.heads)
 	timer := time.NewTimer(0)
 	for len(r.heads) > 0 {
-		dueOffset := r.heads[0].offset
+		dueOffset, waitStart := r.heads[0].offset, time.Now()
 		timer.Reset(time.Until(start.Add(dueOffset)))
 		select {
 		case <-timer.C:
 		case <-flush:
 		}
+		r.delays.recordDelay(min(time.Since(start)-dueOffset, time.Since(waitStart)))
 		// After an error the streams are still drained, so that their generators end.
 		hasCapacity := r.window.Acquire(ctx, 1) == nil
 		batch, parts := r.takeBatch(max(dueOffset, time.Since(start)), start)
@@ -115,13 +114,12 @@ func (r *relay) takeBatch(offset time.Duration, start time.Time) (batch client.B
 }
 
 func (r *relay) receiveInterval(s *stream, start time.Time) (next interval, isOpen bool) {
-	defer s.observeReceive()
 	select {
 	case next, isOpen = <-s.intervals:
 	default:
 		receiveStart := time.Now()
 		next, isOpen = <-s.intervals
-		r.maxGeneratorDelay = max(r.maxGeneratorDelay, min(time.Since(receiveStart), time.Since(start)))
+		r.delays.recordDelay(min(time.Since(receiveStart), time.Since(start)))
 	}
 	return next, isOpen
 }

@@ -14,25 +14,27 @@ import (
 const (
 	// maxBodyBytes is the size at which a request body is closed.
 	maxBodyBytes = 256 << 10
-	// lookaheadIntervals is how far the generator runs ahead, so that its own pauses do not delay requests. It then waits
-	// until refillIntervals are sent, because a burst of actions finds the cluster's state in the CPU cache.
-	lookaheadIntervals    = 100
-	refillIntervals       = 50
+	// The generator encodes chunkIntervals at a time, because a burst of actions finds the cluster's state in the CPU cache.
+	// It stays one to two chunks ahead of the clock, so that its own pauses do not delay requests.
+	chunkIntervals = 50
+	// queueDuration is how much of an isolated cluster's load can wait for its window before its generator waits too.
+	queueDuration         = 20 * time.Second
 	initialStateChunkSize = 250
 )
 
 // stream encodes the actions of one source ahead of their time.
 type stream struct {
 	*source
-	intervals chan interval
-	// hasCapacity has a token if refillIntervals may fit in intervals.
-	hasCapacity      chan struct{}
+	// intervals is the cluster's queue.
+	intervals        chan interval
 	markPregenerated func()
-	buffer           []byte
-	maxVersion       int64
-	bodies           []body
-	actionCount      int64
-	byteCount        int64
+	// getStart waits until the clock has started, and returns that time.
+	getStart    func() time.Time
+	buffer      []byte
+	maxVersion  int64
+	bodies      []body
+	actionCount int64
+	byteCount   int64
 }
 
 // body is the body of a request. Bodies can be concatenated, compressed ones too.
@@ -50,14 +52,15 @@ type interval struct {
 	lastVersion int64
 }
 
-func newStream(s *source, markPregenerated func()) *stream {
-	// Each interval has an action or a heartbeat. The margin is far beyond the variance of a Poisson process.
-	capacity := int(s.options.Pregenerate / s.options.BatchInterval)
-	if eventCount := (s.options.Rate*s.cluster.Weight + 1) * s.options.Pregenerate.Seconds(); 2*eventCount < float64(capacity) {
-		capacity = int(2 * eventCount)
+func newStream(s *source, markPregenerated func(), getStart func() time.Time) *stream {
+	queuedDuration := s.options.Pregenerate
+	if s.options.IsolateClusters {
+		queuedDuration = min(queuedDuration+queueDuration, cmp.Or(s.options.Duration, math.MaxInt64))
 	}
-	capacity += lookaheadIntervals
-	return &stream{source: s, intervals: make(chan interval, capacity), hasCapacity: make(chan struct{}, 1), markPregenerated: markPregenerated}
+	// Each interval has an action or a heartbeat. The margin is far beyond the variance of a Poisson process.
+	eventCount := (s.options.Rate*s.cluster.Weight + 1) * queuedDuration.Seconds()
+	capacity := int(min(float64(queuedDuration/s.options.BatchInterval), 2*eventCount)) + 2*chunkIntervals
+	return &stream{source: s, intervals: make(chan interval, capacity), markPregenerated: markPregenerated, getStart: getStart}
 }
 
 func (s *stream) generateInitialState(ctx context.Context) {
@@ -75,7 +78,8 @@ func (s *stream) generateLoad(ctx context.Context) {
 	if s.options.Relay {
 		offset, heartbeatOffset = 0, s.deriveHeartbeatPhase()
 	}
-	for offset < end && ctx.Err() == nil {
+	var chunkOffset time.Duration
+	for intervalCount := 1; offset < end && ctx.Err() == nil; intervalCount++ {
 		offset = max(offset+s.options.BatchInterval, min(time.Duration(s.nextOffset), heartbeatOffset))
 		if s.options.Relay { // All clusters of a relay share its ticks.
 			offset = (offset + s.options.BatchInterval - 1).Truncate(s.options.BatchInterval)
@@ -87,8 +91,16 @@ func (s *stream) generateLoad(ctx context.Context) {
 			heartbeatOffset += heartbeatInterval
 		}
 		s.finishInterval(offset)
-		if offset >= s.options.Pregenerate && offset < end {
-			s.markPregenerated()
+		if offset < s.options.Pregenerate || offset == end {
+			continue
+		}
+		s.markPregenerated()
+		if intervalCount%chunkIntervals == 0 {
+			select {
+			case <-time.After(time.Until(s.getStart().Add(chunkOffset - s.options.Pregenerate))):
+			case <-ctx.Done():
+			}
+			chunkOffset = offset
 		}
 	}
 	s.visitRemainder(s.encodeAction)
@@ -120,24 +132,11 @@ func (s *stream) finishBody() {
 
 func (s *stream) finishInterval(offset time.Duration) {
 	s.finishBody()
-	for isFull := len(s.intervals) == cap(s.intervals); isFull; isFull = !s.canRefill() {
+	if len(s.intervals) == cap(s.intervals) {
 		s.markPregenerated() // Nothing is received before that.
-		<-s.hasCapacity
 	}
 	s.intervals <- interval{offset, s.bodies, s.cluster.LastVersion()}
 	s.bodies = nil
-}
-
-func (s *stream) canRefill() bool { return len(s.intervals) <= cap(s.intervals)-refillIntervals }
-
-// observeReceive must follow each receive from intervals.
-func (s *stream) observeReceive() {
-	if s.canRefill() {
-		select {
-		case s.hasCapacity <- struct{}{}:
-		default:
-		}
-	}
 }
 
 func (s *stream) close() {

@@ -1,0 +1,16 @@
+# The load generator as an instrument
+
+## The problem
+
+In the run of [ten cells](growing-a-fleet.md), every cell had its peaks in the same intervals, also one without a fault, and generators were at times over 5 s late.
+All clusters of a generator shared one window of 64 MiB by weight, so a small cluster could have 16 requests open, where a `client.Sender` has 256.
+A cluster with a full window stopped generating after half a second. When its cell came back, it generated its whole backlog at once, on the cores that the other clusters needed.
+The generator also reported only its longest delay, and only that of generation, so a run could not tell a slow cell from a paused generator or a busy hypervisor.
+
+## The changes
+
+- `bench` gives each cluster a window of 32 MiB and a queue of 20 s. Its generator follows the clock, and no longer the acknowledgements.
+  The initial state and `--backlog` keep the shared window: they have no due times, and 10,000 windows would bound nothing.
+- The generator's delay is recorded for each batch interval, and includes a late timer. `bench` prints its p99 and its maximum, and the stolen CPU time.
+  Latency is still measured from the due time, so it includes that delay.
+- `--busy-cores` pins busy processes to the nodes' cores. Each checks that its parent is alive, so none outlives a `bench` that is killed.
