@@ -124,13 +124,23 @@ func (p *pipeline) Wait() { p.segment.Wait() }
 
 // Flush implements router.Shards.
 func (p *pipeline) Flush(openAction uint32) {
+	runStage := (*pipeline).runStageInTurn
+	if p.isSegmentParallel() {
+		runStage = (*pipeline).runStage
+	}
 	p.sendSegment(openAction)
-	p.applySegment((*pipeline).runStage)
+	p.applySegment(runStage)
 }
 
-// StartFlush implements router.Shards. It returns at once if the batch has several workers.
+// isSegmentParallel reports whether the queued messages amortize the shards' goroutines. Every release of a claim in use
+// ends a segment, and on a busy host each goroutine can wait milliseconds for a core (journal/alert-evaluation.md).
+func (p *pipeline) isSegmentParallel() bool {
+	return len(p.work.owners) > 1 && p.work.router.Segment.CountMessages() >= min(minSegmentSize, p.parallelBatchSize)/2
+}
+
+// StartFlush implements router.Shards. It returns at once if the segment runs in parallel.
 func (p *pipeline) StartFlush(openAction uint32) {
-	if len(p.work.owners) == 1 {
+	if !p.isSegmentParallel() {
 		p.Flush(openAction)
 		return
 	}
@@ -268,14 +278,9 @@ func (p *pipeline) applySegment(runStage func(*pipeline, func(*pipeline, int))) 
 
 // runStage calls run for each worker of the batch, in parallel.
 func (p *pipeline) runStage(run func(*pipeline, int)) {
-	count := len(p.work.owners)
-	if count == 1 {
-		run(p, 0)
-		return
-	}
 	var group conc.WaitGroup
 	defer group.Wait()
-	for index := 1; index < count; index++ {
+	for index := 1; index < len(p.work.owners); index++ {
 		group.Go(func() { run(p, index) })
 	}
 	run(p, 0)

@@ -4,6 +4,8 @@ package ledger
 
 import (
 	"fmt"
+	"runtime/debug"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -58,4 +60,29 @@ func TestPausedTenantShardChangesNoVerdict(t *testing.T) {
 	close(resume)
 	applying.Wait()
 	require.Equal(t, expected, actual)
+}
+
+func TestOnlyLongSegmentsStartGoroutines(t *testing.T) {
+	const podCount = 1000
+	var allocations, releases []action.Body
+	for index := range podCount {
+		name := fmt.Sprintf("p%06d", index)
+		allocations = append(allocations, &action.Allocate{Claim: name, Namespace: "n000000", Devices: []action.Entry{{Pool: "gpu", Device: name}}},
+			&action.Bind{Pod: name, Namespace: "n000000", Node: "node1", Claims: []string{name}})
+		releases = append(releases, &action.Release{Claim: name})
+	}
+	actions := wrapBodies(append(allocations, releases...)...)
+
+	var otherGoroutineCount atomic.Int32
+	SetShardHook(func(cluster string, _ int) {
+		if cluster == t.Name() && !strings.Contains(string(debug.Stack()), "testing.tRunner") {
+			otherGoroutineCount.Add(1)
+		}
+	})
+	defer SetShardHook(nil)
+	l := New(t.Name(), Options{ParallelBatchSize: podCount})
+	l.Apply(actions[:len(allocations)], time.Time{})
+	require.Positive(t, otherGoroutineCount.Swap(0))
+	require.Len(t, l.Apply(actions[len(allocations):], time.Time{}).Alerts, podCount)
+	require.Zero(t, otherGoroutineCount.Load(), "each release of a claim in use ends a segment of one message")
 }

@@ -136,6 +136,14 @@ type Segment struct {
 	OpenAction uint32
 }
 
+// CountMessages returns the number of operations and charges.
+func (s *Segment) CountMessages() (count int) {
+	for worker := range s.Operations {
+		count += len(s.Operations[worker]) + len(s.Charges[worker])
+	}
+	return count
+}
+
 // Outbox holds one queue of messages for each worker of the next stage.
 type Outbox[M any] [][]M
 
