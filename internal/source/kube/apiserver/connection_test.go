@@ -5,6 +5,7 @@ import (
 	"net/http/httptest"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 	"k8s.io/client-go/rest"
@@ -47,4 +48,31 @@ func TestSilentConnectionIsReplacedWithinOneProbe(t *testing.T) {
 		require.NoError(t, err)
 		listener.freezeCount.Add(1)
 	}
+}
+
+func TestSilentConnectionIsReplacedBeforeItsPingTimesOut(t *testing.T) {
+	server := httptest.NewUnstartedServer(&cacheState{cacheRevision: 5, etcdRevision: 5})
+	listener := &freezableListener{Listener: server.Listener}
+	server.Listener, server.EnableHTTP2 = listener, true
+	server.StartTLS()
+	defer server.Close()
+	source, err := New(&rest.Config{Host: server.URL, TLSClientConfig: rest.TLSClientConfig{Insecure: true}})
+	require.NoError(t, err)
+	_, err = source.ReadRevision(t.Context())
+	require.NoError(t, err)
+
+	// No request is pending, and the ping's timeout changes no pool.
+	listener.freezeCount.Add(1)
+	require.Eventually(t, func() bool { return source.transport.failureCount.Load() > 0 }, 10*time.Second, 10*time.Millisecond)
+}
+
+func TestIdleConnectionWithoutPingsIsNotSilent(t *testing.T) {
+	t.Parallel()
+	server := httptest.NewTLSServer(&cacheState{cacheRevision: 5, etcdRevision: 5})
+	defer server.Close()
+	source, err := New(&rest.Config{Host: server.URL, TLSClientConfig: rest.TLSClientConfig{Insecure: true}})
+	require.NoError(t, err)
+	_, err = source.ReadRevision(t.Context())
+	require.NoError(t, err)
+	require.Never(t, source.transport.pools[0].isSilent.Load, 2*silenceTimeout, 10*time.Millisecond)
 }

@@ -22,8 +22,8 @@ const (
 	checkTimeout = 2 * time.Second
 )
 
-// failoverTransport replaces the connections to an API server that answers pings but no requests, as one that has lost its etcd
-// member does. It does so only if a new connection succeeds meanwhile, so a slow control plane loses no request.
+// failoverTransport replaces the connections to an API server that is silent, or that answers pings but no requests, as one that
+// has lost its etcd member does. It does so only if a new connection succeeds meanwhile, so a slow control plane loses no request.
 type failoverTransport struct {
 	// pools has the active pool at activeIndex. The other one has a connection only during a check.
 	pools       [2]*connectionPool
@@ -36,12 +36,14 @@ type failoverTransport struct {
 // RoundTrip implements http.RoundTripper.
 func (t *failoverTransport) RoundTrip(request *http.Request) (*http.Response, error) {
 	timer := time.AfterFunc(responseTimeout, t.checkConnections)
-	response, err := t.pools[t.activeIndex.Load()].transport.RoundTrip(request)
+	active := t.pools[t.activeIndex.Load()]
+	response, err := active.transport.RoundTrip(request)
 	timer.Stop()
 	if err != nil {
 		t.recordFailure(request.Context())
 		return nil, err
 	}
+	active.hasPings.Store(response.ProtoMajor == 2)
 	if status := response.StatusCode; status >= http.StatusInternalServerError || status == http.StatusTooManyRequests || status == http.StatusUnauthorized {
 		go t.checkConnections()
 	}
@@ -53,6 +55,12 @@ func (t *failoverTransport) RoundTrip(request *http.Request) (*http.Response, er
 func (t *failoverTransport) recordFailure(requestContext context.Context) {
 	if requestContext.Err() == nil {
 		t.failureCount.Add(1)
+	}
+}
+
+func (t *failoverTransport) checkSilence() {
+	if t.pools[t.activeIndex.Load()].isSilent.Load() {
+		t.checkConnections()
 	}
 }
 
@@ -75,6 +83,10 @@ func (t *failoverTransport) checkConnections() {
 		}
 	}()
 	waitForAnswer := func() bool {
+		// A new connection needs three round trips for its answer, and a ping one, so a silent pool gets no further time.
+		if active.isSilent.Load() {
+			return false
+		}
 		select {
 		case <-answered:
 			return true

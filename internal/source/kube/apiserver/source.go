@@ -55,7 +55,7 @@ func New(config *rest.Config) (*Source, error) {
 	source := &Source{watchHistory: watchHistory{newestWatches: map[*commit.Kind]*watchRecord{}}}
 	var err error
 	for index := range source.transport.pools {
-		if source.transport.pools[index], err = newConnectionPool(config); err != nil {
+		if source.transport.pools[index], err = newConnectionPool(config, source.transport.checkSilence); err != nil {
 			return nil, err
 		}
 	}

@@ -12,7 +12,6 @@ import (
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/time/rate"
 	apierrors "k8s.io/apimachinery/pkg/api/errors"
-	utilnet "k8s.io/apimachinery/pkg/util/net"
 	"k8s.io/apimachinery/pkg/watch"
 
 	"github.com/to-harbor/plimsoll/internal/source/kube/commit"
@@ -44,13 +43,14 @@ func (s *Source) WatchCommits(ctx context.Context, kinds []*commit.Kind, receive
 			group.Go(func() error { return s.backfillStalls(ctx, kind, receiver, &watches[index]) })
 		}
 	}
-	// A lost connection ends all watches, and has already cost the ping's timeout, so the next ones start at once.
+	// A lost connection ends all watches, and has already cost a timeout, so the next ones start at once.
 	connectionLosses, lossLimiter := make(chan struct{}, 1), rate.NewLimiter(rate.Every(watchInterval), 1)
 	for ctx.Err() == nil {
 		for index, kind := range kinds {
 			group.Go(func() error {
+				failureCount := s.transport.failureCount.Load()
 				err := s.watchKind(ctx, kind, receiver, &watches[index])
-				if utilnet.IsHTTP2ConnectionLost(err) && lossLimiter.Allow() {
+				if s.transport.failureCount.Load() != failureCount && lossLimiter.Allow() {
 					select {
 					case connectionLosses <- struct{}{}:
 					default:

@@ -4,6 +4,8 @@ import (
 	"context"
 	"sync"
 
+	"k8s.io/apimachinery/pkg/util/wait"
+
 	"github.com/to-harbor/plimsoll/internal/source/kube/commit"
 	"github.com/to-harbor/plimsoll/internal/source/kube/merge"
 )
@@ -15,7 +17,6 @@ type aheadWatch struct {
 	startRevision int64
 	// buffer bounds the number of events. The watch blocks at that bound, and the events up to it stay valid.
 	buffer *merge.Merger
-	state  kindWatch
 	cancel context.CancelFunc
 	group  sync.WaitGroup
 }
@@ -27,12 +28,27 @@ func newAheadWatch(kind *commit.Kind, startRevision int64) *aheadWatch {
 // start buffers the events after w.startRevision until stop is called.
 func (w *aheadWatch) start(ctx context.Context, source *Source) {
 	ctx, w.cancel = context.WithCancel(ctx)
-	w.group.Go(func() {
-		// The regular watches continue after the last buffered event, and report any failure that persists.
-		if watcher, err := source.openWatchWithTimeout(ctx, w.kind, w.startRevision, nil); err == nil {
+	failureCount := source.transport.failureCount.Load()
+	startWatch := func(timeoutSeconds *int64) {
+		w.group.Go(func() {
+			// The regular watches continue after the last buffered event, and report any failure that persists.
+			watcher, err := source.openWatchWithTimeout(ctx, w.kind, w.startRevision, timeoutSeconds)
+			if err != nil {
+				return
+			}
 			defer watcher.Stop()
-			_, _ = forwardEvents(ctx, w.kind, watcher, w.buffer, &w.state)
-		}
+			// Another connection can reach a store with another history.
+			if source.transport.failureCount.Load() == failureCount {
+				_, _ = forwardEvents(ctx, w.kind, watcher, w.buffer, &kindWatch{})
+			}
+		})
+	}
+	startWatch(nil)
+	// Only a short watch gets a bookmark. Without these, the wait for the first one would follow the backfill.
+	w.group.Go(func() {
+		whileProbed, cancel := context.WithTimeout(ctx, longBackfillDuration)
+		defer cancel()
+		wait.UntilWithContext(whileProbed, func(context.Context) { startWatch(new(watchTimeoutSeconds)) }, watchInterval)
 	})
 }
 

@@ -5,6 +5,7 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -83,4 +84,35 @@ func TestFirstDiscoveryStartsCacheOfCustomKind(t *testing.T) {
 		return err == nil && requestCount.Load() > 0
 	}, time.Minute, time.Millisecond)
 	require.True(t, f.source.hasDiscoveredScope.Load())
+}
+
+func TestBookmarkArrivesDuringBackfill(t *testing.T) {
+	watchEnded := make(chan struct{})
+	endWatch := sync.OnceFunc(func() { close(watchEnded) })
+	var hasListed atomic.Bool
+	expired := strings.Replace(expiredStatus, `"code"`, `"message":"too old resource version: 5 (20)","code"`, 1)
+	widgets := &widgetServer{currentRevision: 60, watchBody: expired, listItems: func(int) string { return "" }}
+	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		switch query := r.URL.Query(); {
+		case query.Has("timeoutSeconds") && query.Get("resourceVersion") == "20" && !hasListed.Load():
+			fmt.Fprint(w, formatWidgetEvent("BOOKMARK", 45), expiredStatus)
+			w.(http.Flusher).Flush()
+			<-r.Context().Done()
+			endWatch()
+			return
+		case query.Has("resourceVersionMatch"):
+			select {
+			case <-watchEnded:
+			case <-time.After(10 * time.Second):
+			}
+			hasListed.Store(true)
+		}
+		widgets.ServeHTTP(w, r)
+	}))
+	defer server.Close()
+	source, err := New(&rest.Config{Host: server.URL})
+	require.NoError(t, err)
+	kind, merger := newWidgetMerger()
+	require.NoError(t, source.watchKind(t.Context(), kind, merger, &kindWatch{}))
+	require.EqualValues(t, 45, merger.GetWatermark(kind))
 }
