@@ -15,6 +15,11 @@ import (
 	"github.com/to-harbor/plimsoll/internal/cell/localcell"
 )
 
+func TestMain(m *testing.M) {
+	serveAgentsIfRequested()
+	m.Run()
+}
+
 func TestLatenciesAreGroupedByDueTime(t *testing.T) {
 	var samples []sample
 	for milliseconds := time.Duration(1000); milliseconds > 0; milliseconds-- {
@@ -39,7 +44,7 @@ func TestBusyCoresAreTheFirstOfEachSet(t *testing.T) {
 func TestBenchmarkVerifiesALocalCell(t *testing.T) {
 	o, err := parseOptions([]string{
 		"--preset=tiny", "--seed=1", "--rate=1000", "--duration=2s", "--jitter=50ms", "--duplicate-rate=0.1",
-		"--loss-rate=0.002", "--secure", "--directory", t.TempDir(),
+		"--loss-rate=0.002", "--secure", "--agents-per-process=1", "--directory", t.TempDir(),
 	})
 	require.NoError(t, err)
 	measured, err := runBenchmark(t.Context(), o)

@@ -14,6 +14,7 @@ declare -A flags_by_load=(
 	[bad-release-busy-kill]="--preset bad-release --busy-cores 5 --kill-after 14s"
 	[many-clusters]="--preset many-clusters --duration 20s"
 	[many-agents]="--preset many-clusters --duration 20s --sender agents"
+	[many-agents-kill]="--preset many-clusters --duration 20s --sender agents --kill-after 10s"
 	[ten-times]="$ten_times --duration 30s --pregenerate 30s"
 	[ten-times-kill]="$ten_times --duration 20s --pregenerate 20s --kill-after 12s"
 	[backlog]="--backlog 8000000 --compress"

@@ -36,6 +36,7 @@ type options struct {
 	profileDirectory   string
 	senderKind         string
 	hedgeDelay         time.Duration
+	agentsPerProcess   int
 	busyCPUs           []int
 }
 
@@ -62,6 +63,7 @@ func parseOptions(arguments []string) (*options, error) {
 	flags.BoolVar(&o.load.Options.SpreadHeartbeats, "spread-heartbeats", false, "with --sender agents, spread the agents' heartbeats over each second (default: all at once)")
 	flags.BoolVar(&o.cell.isProfiled, "phases", false, "split the latency into phases, and profile the nodes of the local cell")
 	flags.StringVar(&o.profileDirectory, "profile-directory", "", "existing `directory` in which --phases saves each node's CPU profile")
+	flags.IntVar(&o.agentsPerProcess, "agents-per-process", 0, "with --sender agents, the number of agents above which further processes run them (default: what the limit on open files allows)")
 	busyCoreCount := flags.Int("busy-cores", 0, "number of cores in each of --cpu-sets for which a pinned busy loop competes during the load")
 	flags.BoolVar(&o.printJSON, "json", false, "print the result as JSON")
 	if err := flags.Parse(arguments); err != nil {
@@ -139,6 +141,7 @@ func runCommand(ctx context.Context) error {
 }
 
 func main() {
+	serveAgentsIfRequested()
 	log.SetFlags(log.Ltime)
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	err := runCommand(ctx)

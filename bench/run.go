@@ -118,13 +118,13 @@ func (b *benchmark) waitUntilChecked(ctx context.Context, fleet *simulator.Fleet
 }
 
 func (b *benchmark) measureLoad(ctx context.Context) (*result, error) {
+	parentContext := ctx
+	ctx, abort := context.WithCancelCause(ctx)
+	defer abort(nil)
 	sender, connect, err := b.buildSender(ctx)
 	if err != nil {
 		return nil, err
 	}
-	parentContext := ctx
-	ctx, abort := context.WithCancelCause(ctx)
-	defer abort(nil)
 	var monitor *resourceMonitor
 	var usageAtStart generatorUsage
 	var stolenSecondsAtStart float64

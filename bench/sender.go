@@ -3,7 +3,8 @@ package main
 import (
 	"context"
 	"fmt"
-	"log"
+	"math"
+	"net/rpc"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -27,10 +28,20 @@ const (
 	// Above maxClientsWithIdleConnections, the connections that found the leader would use up the file descriptors.
 	maxClientsWithIdleConnections = 1000
 	reservedDescriptorCount       = 256
+	// An agent can have a stream and a readiness probe open on each node.
+	connectionsPerNode = 2
 )
 
+// agent sends the batches of one cluster, or those of all clusters of a relay.
+type agent interface {
+	load.Sender
+	GetBatchInterval(cluster string) time.Duration
+	// connect returns once the agent has a stream to the leader, as one that has been running does.
+	connect(ctx context.Context, cluster string) error
+}
+
 // agentClients gives each cluster a client, as its agent would have. One shared stream would save the cell system calls.
-type agentClients map[string]*client.Client
+type agentClients map[string]agent
 
 func (c agentClients) SendBatch(ctx context.Context, batch client.Batch) error {
 	return c[batch.Cluster].SendBatch(ctx, batch)
@@ -56,66 +67,60 @@ func (b *benchmark) buildSender(ctx context.Context) (sender load.Sender, connec
 	case b.senderKind == senderAgents && (b.backlogCount > 0 || o.Pregenerate > 0 && o.Compress):
 		return b.target.client, func(context.Context) error { return nil }, nil
 	}
-	clientOptions, err := b.buildAgentOptions(ctx)
+	agentsPerProcess, err := b.computeAgentsPerProcess()
 	if err != nil {
 		return nil, nil, err
 	}
-	clients, relays := agentClients{}, map[bool]*client.Client{}
+	settings := AgentSettings{
+		Servers: b.target.clientOptions.Servers, CAFile: b.cell.caFile, TokenFile: b.cell.tokenFile, IsFleet: b.isFleet,
+		ClosesIdleConnections: !o.Relay && len(b.fleet.Clusters) > maxClientsWithIdleConnections,
+	}
+	if local := b.target.local; local != nil && local.Credentials != nil {
+		settings.CAFile, settings.TokenFile = local.Credentials.AuthorityFile, local.Credentials.AdminTokenFile
+	}
+	clients, relays := agentClients{}, map[bool]agent{}
 	// firstClusters has one cluster of each client.
 	var firstClusters []string
+	// process is nil for the first agents, which have the largest clusters.
+	var process *rpc.Client
 	for _, cluster := range b.fleet.Clusters {
 		if clients[cluster.Name] = relays[cluster.HasRelease]; clients[cluster.Name] != nil {
 			continue
 		}
-		if clients[cluster.Name], err = client.New(clientOptions); err != nil {
+		if len(firstClusters) > 0 && len(firstClusters)%agentsPerProcess == 0 {
+			if process, err = startAgentProcess(ctx); err != nil {
+				return nil, nil, err
+			}
+		}
+		if process != nil {
+			clients[cluster.Name] = &remoteAgent{process: process, settings: settings}
+		} else if clients[cluster.Name], err = newLocalAgent(b.target.clientOptions, settings); err != nil {
 			return nil, nil, err
 		}
 		if firstClusters = append(firstClusters, cluster.Name); o.Relay {
 			relays[cluster.HasRelease] = clients[cluster.Name]
 		}
 	}
-	return clients, func(ctx context.Context) error { return b.connectClients(ctx, clients, firstClusters) }, nil
+	return clients, func(ctx context.Context) error { return clients.connectAgents(ctx, firstClusters) }, nil
 }
 
-// buildAgentOptions gives the clients only the leader if this process cannot have a connection from each to every node.
-func (b *benchmark) buildAgentOptions(ctx context.Context) (client.Options, error) {
-	options := b.target.clientOptions
+// computeAgentsPerProcess returns --agents-per-process, or the number of agents for which a process has file descriptors.
+func (b *benchmark) computeAgentsPerProcess() (int, error) {
+	if b.agentsPerProcess > 0 && !b.load.Options.Relay {
+		return b.agentsPerProcess, nil
+	}
 	var limit unix.Rlimit
-	if err := unix.Getrlimit(unix.RLIMIT_NOFILE, &limit); err != nil {
-		return options, err
-	}
-	requiredCount := uint64(len(b.fleet.Clusters)*len(options.Servers) + reservedDescriptorCount)
-	if b.load.Options.Relay || requiredCount <= limit.Cur {
-		return options, nil
-	}
-	if b.failover {
-		return options, fmt.Errorf("%d agents that fail over need %d open files, but the limit is %d", len(b.fleet.Clusters), requiredCount, limit.Cur)
-	}
-	log.Printf("warning: the agents use only the leader, and cannot hedge: that needs %d open files, but the limit is %d", requiredCount, limit.Cur)
-	index, err := b.target.findControlLeader(ctx)
-	options.Servers = options.Servers[index : index+1]
-	return options, err
+	err := unix.Getrlimit(unix.RLIMIT_NOFILE, &limit)
+	return max(2, (int(min(limit.Cur, math.MaxInt32))-reservedDescriptorCount)/(connectionsPerNode*len(b.target.nodes))), err
 }
 
-func (b *benchmark) connectClients(ctx context.Context, clients agentClients, clusters []string) error {
+func (c agentClients) connectAgents(ctx context.Context, clusters []string) error {
 	ctx, cancel := context.WithTimeout(ctx, connectTimeout)
 	defer cancel()
 	var connecting errgroup.Group
 	connecting.SetLimit(maxConnectingClients)
 	for _, cluster := range clusters {
-		connecting.Go(func() error {
-			// An empty batch is never redirected, so a query finds the cluster's cell first. If a move fails it, the first action does.
-			if b.isFleet {
-				_, _ = clients[cluster].ClusterStatus(ctx, cluster)
-			}
-			err := connectClient(ctx, clients[cluster], cluster, len(b.target.nodes))
-			if err != nil || len(clusters) <= maxClientsWithIdleConnections {
-				return err
-			}
-			// The client knows the leader now, and opens only the stream to it again.
-			clients[cluster].Close()
-			return clients[cluster].SendBatch(ctx, client.Batch{Cluster: cluster})
-		})
+		connecting.Go(func() error { return c[cluster].connect(ctx, cluster) })
 	}
 	if err := connecting.Wait(); err != nil {
 		return fmt.Errorf("connect %d clients within %v: %w", len(clusters), connectTimeout, err)
@@ -123,12 +128,31 @@ func (b *benchmark) connectClients(ctx context.Context, clients agentClients, cl
 	return nil
 }
 
-// connectClient sends empty batches until the client has a stream to the leader, as an agent that has been running does.
-func connectClient(ctx context.Context, connected *client.Client, cluster string, nodeCount int) error {
-	for range nodeCount + 1 {
-		if err := connected.SendBatch(ctx, client.Batch{Cluster: cluster}); err != nil {
+// localAgent is an agent in this process.
+type localAgent struct {
+	*client.Client
+	settings AgentSettings
+}
+
+func newLocalAgent(options client.Options, settings AgentSettings) (localAgent, error) {
+	created, err := client.New(options)
+	return localAgent{created, settings}, err
+}
+
+func (a localAgent) connect(ctx context.Context, cluster string) error {
+	// An empty batch is never redirected, so a query finds the cluster's cell first. If a move fails it, the first action does.
+	if a.settings.IsFleet {
+		_, _ = a.ClusterStatus(ctx, cluster)
+	}
+	for range len(a.settings.Servers) + 1 {
+		if err := a.SendBatch(ctx, client.Batch{Cluster: cluster}); err != nil {
 			return err
 		}
 	}
-	return nil
+	if !a.settings.ClosesIdleConnections {
+		return nil
+	}
+	// The client knows the leader now, and opens only the stream to it again.
+	a.Close()
+	return a.SendBatch(ctx, client.Batch{Cluster: cluster})
 }
