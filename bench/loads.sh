@@ -16,6 +16,7 @@ declare -A flags_by_load=(
 	[many-agents]="--preset many-clusters --duration 20s --sender agents"
 	[many-agents-kill]="--preset many-clusters --duration 20s --sender agents --kill-after 10s"
 	[ten-times]="$ten_times --duration 30s --pregenerate 30s"
+	[ten-times-long]="$ten_times --duration 20m --pregenerate 3s --garbage-gib 30"
 	[ten-times-kill]="$ten_times --duration 20s --pregenerate 20s --kill-after 12s"
 	[backlog]="--backlog 8000000 --compress"
 	[saturation]="$overload --overload-rate 450000"

@@ -14,3 +14,10 @@ The generator also reported only its longest delay, and only that of generation,
 - The generator's delay is recorded for each batch interval, and includes a late timer. `bench` prints its p99 and its maximum, and the stolen CPU time.
   Latency is still measured from the due time, so it includes that delay.
 - `--busy-cores` pins busy processes to the nodes' cores. Each checks that its parent is alive, so none outlives a `bench` that is killed.
+- 10,000 agents need 30,000 connections, and a process may open 20,000 files, so they used to know only the leader. The agents of the smaller clusters now run in further processes, which get their batches over `net/rpc`.
+  Independent generators would save that hop, but the phases, the kill and the verification would each need a merge.
+
+## Twenty minutes at 300,000 actions/s
+
+Pregenerated, that load is 59 GB. Generated on the way, it takes 3.8 of the generator's 8 cores and allocates 0.38 GiB a second, so `ten-times-long` collects garbage every 80 s.
+In a run of 70 s the generator was 17 ms late at p99, against 4 ms when pregenerated. Busy clusters all generated their chunks at the same instant, so each now has its own phase, and yields after every interval.

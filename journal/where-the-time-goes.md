@@ -148,6 +148,51 @@ So this machine shows no gain at the reference load or at ten times, and cannot 
 Three runs of the bad release with the leader killed had a p99 of 2,040, 1,310 and 2,190 in the largest cluster, and of 507, 296 and 222 in the healthy ones. Their alerts matched, but `bench` did not verify their verdicts
 on the restarted node, which answered 503 while it was still fetching its history. It now waits for that. Later runs on a quiet host are with the [storms](alert-storms.md#the-leader-killed-on-a-quiet-machine) and the [10,000 agents](many-clusters.md#one-connection-for-each-agent-again).
 
+## The table after release 0.3.0, at 57484ef7
+
+The method and the limit are those above, with the [repaired generator](load-generator.md) and seed 11, one run each. The host was quiet. Times are in milliseconds, as median; p99. Every verdict and alert matched.
+On the busy host, a pinned busy loop competes for five of each node's eight cores. The 10,000 agents now know all three nodes, and hedge.
+
+| | Reference | Bad release | Bad release, busy host | Ten times | 10,000 agents |
+|---|---|---|---|---|---|
+| Commit to alert: median | 8.3 | 43 | 4,620 | 36 | 396 |
+| 90% | 11 | 119 | 14,200 | 55 | 1,340 |
+| **p99** | **14.5** | **428** | **14,700** | **66** | **2,230** |
+| Last | 27 | 647 | 14,800 | 97 | 2,830 |
+| p99 over its limit of 6.0 | 2.4 | 71 | 2,400 | 11 | 370 |
+| p99 of the largest, the other affected and the healthy clusters | | 503, 262, 245 | 14,700, 7,180, 311 | | |
+| Sender | 2.7; 6.0 | 13; 26 | 16; 53 | **26; 52** | 28; 133 |
+| Admission | 1.7; 3.9 | 2.0; 18 | 35; **9,260** | 1.7; 9.7 | 15; **1,210** |
+| Log write and replication | 1.0; 4.1 | 3.2; 20 | 23; 58 | 1.5; 7.6 | 4.5; 52 |
+| Evaluation | 0.9; 2.3 | 6.2; 110 | **1,860; 12,500** | 1.8; 17 | 59; **1,740** |
+| Result proposal | 0.0; 0.4 | 2.8; **207** | 208; 3,950 | 0.0; 5.5 | 0.0; 31 |
+| Result commit | 1.1; 3.9 | 4.4; 19 | 20; 89 | 1.2; 5.7 | 4.0; 34 |
+| Publication | 0.1; 2.3 | 5.0; **209** | 23; 354 | 0.3; 9.7 | 1.8; 52 |
+| Feed | 0.3; 1.6 | 0.9; 23 | 2.9; 35 | 0.3; 4.2 | 1.2; 444 |
+| The last node's alert after the first node's | 0.3; 3.6 | 6.0; 219 | 35; 450 | 1.1; 13 | 6.3; 318 |
+| **Of the leader's 8 cores** (a follower's) | | | | | |
+| Computing | 12% (5%) | 68% (55%) | 36% (29%) | 36% (23%) | 47% (29%) |
+| Collecting garbage, and Go's scheduler | 3% (1%) | 4% (4%) | 2% (2%) | 4% (1%) | 6% (3%) |
+| Sending and receiving | 4% (1%) | 5% (2%) | 3% (1%) | 6% (1%) | 12% (3%) |
+| System calls for the disk | 1% (1%) | 6% (5%) | 1% (1%) | 1% (1%) | 1% (1%) |
+| Waiting | 81% (94%) | 17% (35%) | 59% (68%) | 53% (75%) | 35% (66%) |
+| Threads that wait for a core | 1.0 (0.5) | 0.6 (0.4) | **5.0 (3.4)** | 0.4 (1.0) | 0.4 (0.9) |
+| Part of the time in which some thread waits for the disk | 11% | 30% | 8% | 19% | 12% |
+| The event loop's share of one core | 33% (11%) | 67% (25%) | 34% (12%) | 58% (16%) | **99%** (47%) |
+| Cores of steps, the publisher and the incidents | 0.4 | 1.8, 1.4, 0.6 | 1.0, 0.6, 0.3 | 1.5, 0.1 | 1.3, 0.1 |
+| Leader's CPU for an action, µs | 56 | 43 | 34 | 13 | 56 |
+| Largest resident memory, GiB | 1.0 | 1.7 | 2.3 | 3.7 | 5.6 |
+| The generator's own delay: p99, longest | 1, 6 | 4, 25 | 5, 35 | 4, 23 | 68, 352 |
+| Stolen CPU time, s | 0.1 | 0.9 | 0.4 | 0.5 | 1.1 |
+
+| Load | Why the slowest were slowest |
+|---|---|
+| Reference | No phase stands out. They were spread over 13 of the 21 seconds. |
+| Bad release | More work: 97% were in the largest cluster, and all were due in two seconds. They waited 200 ms each for their result's proposal and for publication. |
+| Bad release, busy host | A slower machine. The storm needs 6.6 cores on the leader and 5.2 on a follower, and they got 3.3 and 2.6, although three free cores and half of five make 5.5. The backlog of the largest cluster grows until its batches are refused. |
+| Ten times | They just missed a batch: the cell paces its sources to 50 ms. |
+| 10,000 agents | Waiting for one thread, the leader's loop. Hedges add to its work just when it is behind. The generator was late too, so the sender's and the feed's tails are partly its own. |
+
 ## NATS JetStream as a peer
 
 `bench/jetstream` sends the same batches through three servers. [The results](studies/earlier-figures.md#compared-with-nats-jetstream) are from the same machine, alternated with dc56bba6.

@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"context"
 	"math"
+	"runtime"
 	"time"
 
 	"github.com/to-harbor/plimsoll/action"
@@ -79,7 +80,8 @@ func (s *stream) generateLoad(ctx context.Context) {
 		offset, heartbeatOffset = 0, s.deriveHeartbeatPhase()
 	}
 	var chunkOffset time.Duration
-	for intervalCount := 1; offset < end && ctx.Err() == nil; intervalCount++ {
+	// Chunks of all clusters at one instant would take every core from the dispatchers.
+	for intervalCount := s.cluster.DeriveSeed() % chunkIntervals; offset < end && ctx.Err() == nil; intervalCount++ {
 		offset = max(offset+s.options.BatchInterval, min(time.Duration(s.nextOffset), heartbeatOffset))
 		if s.options.Relay { // All clusters of a relay share its ticks.
 			offset = (offset + s.options.BatchInterval - 1).Truncate(s.options.BatchInterval)
@@ -95,6 +97,7 @@ func (s *stream) generateLoad(ctx context.Context) {
 			continue
 		}
 		s.markPregenerated()
+		runtime.Gosched() // A chunk of a large cluster takes 100 ms, in which the timers of this core would be late.
 		if intervalCount%chunkIntervals == 0 {
 			select {
 			case <-time.After(time.Until(s.getStart().Add(chunkOffset - s.options.Pregenerate))):
