@@ -14,13 +14,13 @@ and lets that cluster wait until it has room. Waiting changes no result, so it a
 The conditions of a rebuild are merged in portions of 65,536.
 
 The same growth follows when the rules come first, and then the snapshots of many clusters. So under own rules, a task that is not small waits while the ledgers are a quarter above their limit.
-The findings of one snapshot are still unbounded, since they are one step.
+The findings of one step have [a bound of their own](one-step-breaks-own-rules.md).
 
 **Regressions,** found by an independent tester (a model).
 
 - An edit of a rule counted as a new rule, so narrowing one was refused. The estimate now subtracts the rules that are replaced.
 - A cluster whose findings alone exceed the limit of the ledgers stayed stopped after the rules were removed. A removed configuration may now use three quarters of `--memory-limit`.
-  Beyond that it is still open, and needs a higher limit: skipping the step would change its digest, and taking it would end the node.
+  Beyond that, a log of feature version 3 is still open, and needs a higher limit: skipping the step would change its digest, and taking it would end the node.
 
 **Tests.** `TestEditOfOwnRulesCountsOnlyWhatItAdds`, `TestRemovedOwnRulesMayBrieflyExceedTheLimitOfTheLedgers`, `TestOwnRulesWhoseFindingsDoNotFitAreRefused`, `TestCommittedOwnRulesWaitForMemoryAndLoseNothing`, `TestSnapshotsThatBreakOwnRulesWaitForMemoryAndLoseNothing`.
 

@@ -314,17 +314,18 @@ func (m *ownRuleMachine) restoreCheckpoint(t *rapid.T) {
 	m.compareLedgers(t, ledger.Output{}, m.restored.Configure(m.evaluation, 0))
 }
 
+var ownRuleActionKinds = []action.Kind{
+	action.KindPutNamespace, action.KindPutNode, action.KindPutPool, action.KindBind, action.KindAllocate, action.KindTransaction,
+	action.KindPutNamespace, action.KindPutNode, action.KindPutPool, action.KindBind, action.KindAllocate, action.KindSnapshot,
+	action.KindUnbind, action.KindRelease, action.KindDeleteNamespace, action.KindDeleteNode, action.KindDeletePool,
+}
+
 func TestOwnRulesMatchNaiveEvaluation(t *testing.T) {
 	t.Parallel()
-	kinds := []action.Kind{
-		action.KindPutNamespace, action.KindPutNode, action.KindPutPool, action.KindBind, action.KindAllocate, action.KindTransaction,
-		action.KindPutNamespace, action.KindPutNode, action.KindPutPool, action.KindBind, action.KindAllocate, action.KindSnapshot,
-		action.KindUnbind, action.KindRelease, action.KindDeleteNamespace, action.KindDeleteNode, action.KindDeletePool,
-	}
 	counts := map[string]int{}
 	rapid.Check(t, func(t *rapid.T) {
 		machine := &ownRuleMachine{
-			source: source{cluster: ledgerCluster, kinds: kinds, families: action.Families}, model: model.NewLedger(model.PricingFrozen),
+			source: source{cluster: ledgerCluster, kinds: ownRuleActionKinds, families: action.Families}, model: model.NewLedger(model.PricingFrozen),
 			reference: ledger.New(ledgerCluster, ledger.Options{Shards: 1}), restored: ledger.New(ledgerCluster, drawLedgerOptions(t, 4)),
 			namedRules: map[api.ConditionKey]api.Rule{}, counts: counts,
 		}

@@ -9,6 +9,7 @@ import (
 
 	"github.com/to-harbor/plimsoll/action"
 	"github.com/to-harbor/plimsoll/api"
+	"github.com/to-harbor/plimsoll/internal/base/feature"
 	"github.com/to-harbor/plimsoll/internal/cell/pipeline"
 	"github.com/to-harbor/plimsoll/internal/config"
 	"github.com/to-harbor/plimsoll/internal/engine/cluster"
@@ -190,10 +191,19 @@ func TestEditOfOwnRulesCountsOnlyWhatItAdds(t *testing.T) {
 	require.NoError(t, c.runRequest(func(done func(error)) { c.nodes["n1"].checkConfigGrowthAsync(edited, done) }))
 }
 
+const smallMemoryLimitBytes = 8 << 20
+
+func startSmallCell(t *testing.T, featureVersion uint64) *testCell {
+	return startCell(t, 1, func(options *Options) {
+		options.MemoryLimitBytes, options.FeatureVersion = smallMemoryLimitBytes, featureVersion
+	})
+}
+
 // isCheckedAfterRuleRemoval applies and removes ruleCount rules, which each pod of one cluster breaks, and whose findings do not fit.
+// The cell has the feature version of release 0.3.0, which lists them all.
 func isCheckedAfterRuleRemoval(t *testing.T, ruleCount int) bool {
 	const podCount = 4000
-	c := startCell(t, 1, func(options *Options) { options.MemoryLimitBytes = 8 << 20 })
+	c := startSmallCell(t, feature.Release030)
 	require.NoError(t, c.submitActions("n1", buildBinds(testCluster, 1, podCount)...))
 	require.NoError(t, c.applyConfig("n1", buildPodRules(ruleCount, "pod.name == 'absent'"), 1))
 	c.RunFor(time.Second)
@@ -242,13 +252,51 @@ func buildPodSnapshot(name string, podCount int64) action.Action {
 }
 
 func TestOpenBugOneSnapshotThatBreaksOwnRulesExceedsTheMemoryLimit(t *testing.T) {
-	const memoryLimitBytes = 8 << 20
-	c := startCell(t, 1, func(options *Options) { options.MemoryLimitBytes = memoryLimitBytes })
+	c := startSmallCell(t, feature.Release030)
 	require.NoError(t, c.applyConfig("n1", buildPodRules(24, "pod.name == 'absent'"), 1))
 	require.NoError(t, c.submitActions("n1", buildPodSnapshot(testCluster, 5000)))
 	c.RunFor(5 * time.Second)
-	require.Greater(t, c.nodes["n1"].Status().Memory.LedgerBytes, int64(memoryLimitBytes), "the bug is fixed: remove its known issue")
+	require.Greater(t, c.nodes["n1"].Status().Memory.LedgerBytes, int64(smallMemoryLimitBytes), "the bug is fixed: remove its known issue")
 	t.Skip("expected failure")
+}
+
+func TestOneStepThatBreaksOwnRulesStaysWithinTheMemoryLimit(t *testing.T) {
+	const podCount = 4000
+	snapshot := buildPodSnapshot(testCluster, podCount)
+	namespace := action.Action{Cluster: testCluster, Version: 2, PrevVersion: 1, Body: &action.PutNamespace{Name: buildBind(0).Namespace}}
+	labeled := action.Action{Cluster: testCluster, Version: 3, PrevVersion: 2, Body: &action.PutNamespace{
+		Name: buildBind(0).Namespace, Labels: action.Labels{{Key: "banned", Value: "true"}},
+	}}
+	for name, test := range map[string]struct {
+		expression    string
+		before, after []action.Action
+		alertCount    int
+	}{
+		"snapshot":      {"pod.name == 'absent'", nil, []action.Action{snapshot}, 1},
+		"configuration": {"pod.name == 'absent'", []action.Action{snapshot}, nil, 0},
+		"namespace":     {"!('banned' in pod.namespace.labels)", []action.Action{snapshot, namespace}, []action.Action{labeled}, 1},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := startSmallCell(t, FeatureVersion)
+			for _, sent := range test.before {
+				require.NoError(t, c.submitActions("n1", sent))
+			}
+			require.NoError(t, c.applyConfig("n1", buildPodRules(30, test.expression), 1))
+			for _, sent := range test.after {
+				require.NoError(t, c.submitActions("n1", sent))
+			}
+			version := int64(len(test.before) + len(test.after))
+			c.waitUntilChecked(testCluster, version)
+			c.RunFor(time.Second)
+			require.Less(t, c.nodes["n1"].Status().Memory.LedgerBytes, int64(smallMemoryLimitBytes/4))
+			require.Empty(t, c.nodes["n1"].Status().Warnings)
+			require.Len(t, c.readAlerts("n1"), test.alertCount)
+
+			require.NoError(t, c.submitActions("n1", action.Action{Cluster: testCluster, Version: version + 1, PrevVersion: version, Body: buildBind(podCount)}))
+			c.waitUntilChecked(testCluster, version+1)
+			require.Len(t, c.readAlerts("n1"), test.alertCount+1)
+		})
+	}
 }
 
 func TestOpenBugRemovalsWaitBehindARefusedAction(t *testing.T) {

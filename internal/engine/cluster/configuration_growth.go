@@ -3,13 +3,16 @@ package cluster
 // A configuration reaches every cluster at once, and each own rule can add a condition for every object. No admission
 // precedes that step, so a node reserves its memory before it lets the cluster go on.
 
-// EstimateGrowth returns about what configure would add to the ledger. It visits every subject of the own rules that the
-// ledger lacks.
-func (c *Cluster) EstimateGrowth(configure *Configure) (byteCount int64) {
+// EstimateGrowth returns about what configure would add to the ledger if that listed every finding. It visits every subject of the
+// own rules that the ledger lacks.
+func (c *Cluster) EstimateGrowth(configure *Configure) int64 { return c.estimateGrowth(configure, 0) }
+
+// estimateGrowth takes the limitBytes of ledger.Ledger.SetLimit.
+func (c *Cluster) estimateGrowth(configure *Configure, limitBytes int64) (byteCount int64) {
 	if c.hasCurrentLedger() && !c.state.Ownership.IsFenced && configure.Evaluation != nil {
 		// The step itself meets the same panic, and handles it.
 		_ = c.recoverPanic(c.LedgerEpoch, func() {
-			byteCount = c.ledger.EstimateConfigureGrowth(configure.Evaluation, int(configure.FeatureVersion))
+			byteCount = c.ledger.EstimateConfigureGrowth(configure.Evaluation, int(configure.FeatureVersion), limitBytes)
 		})
 	}
 	return byteCount
@@ -22,7 +25,7 @@ func (c *Cluster) exceedsGrowthLimit() bool {
 	}
 	next := &c.queue[0]
 	if !next.isMeasured && next.Configure.Supersedes(c.state.Configure) {
-		next.growthBytes, next.isMeasured = c.EstimateGrowth(next.Configure), true
+		next.growthBytes, next.isMeasured = c.estimateGrowth(next.Configure, c.computeLedgerLimit(next.Configure)), true
 	}
 	if next.growthBytes > c.resources.GrowthBytes {
 		return true

@@ -107,6 +107,7 @@ func (c *Cluster) configureLedger(decided *EpochOutcome) {
 	if c.LedgerConfigure != c.state.Configure {
 		c.LedgerConfigure = c.state.Configure
 		c.trackEnabledRules(decided)
+		c.ledger.SetLimit(c.getLedgerLimit())
 		decided.addLedgerOutput(c.LedgerConfigure.ApplyTo(c.ledger))
 	}
 }
@@ -174,6 +175,7 @@ func (c *Cluster) applyWork(work *Work, versions []int64, decided *EpochOutcome)
 	} else if c.IsLedgerStale {
 		c.configureLedger(decided)
 	}
+	c.ledger.SetLimit(c.getLedgerLimit())
 	c.ledger.SetEagerParallelism(c.resources.IsParallel)
 	output, err := c.options.ApplyWork(work, c.ledger)
 	if err != nil {

@@ -12,8 +12,10 @@ import (
 const noLedgerLimit = 1 << 62
 
 // getLedgerLimit returns the size above which the ledger stops.
-func (c *Cluster) getLedgerLimit() int64 {
-	return min(cmp.Or(c.state.Configure.MaxLedgerBytes, noLedgerLimit), cmp.Or(c.LedgerBudget, noLedgerLimit))
+func (c *Cluster) getLedgerLimit() int64 { return c.computeLedgerLimit(c.state.Configure) }
+
+func (c *Cluster) computeLedgerLimit(configure *Configure) int64 {
+	return min(cmp.Or(configure.MaxLedgerBytes, noLedgerLimit), cmp.Or(c.LedgerBudget, noLedgerLimit))
 }
 
 func (c *Cluster) isLedgerOverLimit() bool { return c.countLedgerBytes() > c.getLedgerLimit() }

@@ -50,6 +50,9 @@ func (l *Ledger) ResetConditions(now time.Time) {
 	l.pipeline.router.MarkListedClaimsReleased()
 	l.tracker.Free()
 	l.tracker = report.NewTracker(&l.context, l.answerQuery)
+	l.ownRules.Free()
+	l.ownRules = nil
+	l.configureOwnRules()
 	l.rescan(batch.Rebuild, new(Output))
 	l.tracker.AnnounceAll()
 	l.finishCall(new(Output))

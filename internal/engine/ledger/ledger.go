@@ -52,6 +52,8 @@ type Ledger struct {
 	trackers          *trackers.Set
 	// ownRules is nil unless the settings have some.
 	ownRules *ownrules.Set
+	// limitBytes is that of SetLimit.
+	limitBytes int64
 
 	cluster  string
 	version  int64
@@ -122,6 +124,7 @@ func (l *Ledger) Configure(evaluation *config.Evaluation, featureVersion int) (o
 func (l *Ledger) Apply(actions []*action.Action, now time.Time) (output Output) {
 	l.advanceClock(now, &output)
 	if len(actions) > 0 {
+		l.grantListingBudget()
 		work := workspacePool.Get().(*workspace)
 		l.applyActions(work, actions, &output)
 		workspacePool.Put(work) // not after a panic, which leaves its queues in use
@@ -138,6 +141,7 @@ func (l *Ledger) ApplyParts(partCount int, readPart func(index int) (*action.Act
 		return Output{}, err
 	}
 	l.advanceClock(now, &output)
+	l.grantListingBudget()
 	work := workspacePool.Get().(*workspace)
 	l.dropInheritance(work, source.header, &output)
 	if err := l.applyParts(work, source, &output); err != nil {

@@ -4,6 +4,7 @@ import (
 	"runtime"
 	"slices"
 
+	"github.com/to-harbor/plimsoll/internal/base/feature"
 	"github.com/to-harbor/plimsoll/internal/base/offheap"
 	"github.com/to-harbor/plimsoll/internal/config"
 	"github.com/to-harbor/plimsoll/internal/engine/ledger/batch"
@@ -25,7 +26,7 @@ func (l *Ledger) configureOwnRules() (isChanged bool) {
 	l.ownRules = nil
 	l.pipeline.router.SetObserver(nil)
 	if len(definitions)+len(measures) > 0 {
-		l.ownRules = ownrules.New(&l.context, l.cluster, definitions, measures, contents{&l.pipeline})
+		l.ownRules = ownrules.New(&l.context, l.tracker, l.cluster, definitions, measures, contents{&l.pipeline})
 		l.pipeline.router.SetObserver(l.ownRules)
 	}
 	return true
@@ -33,15 +34,45 @@ func (l *Ledger) configureOwnRules() (isChanged bool) {
 
 // rebuildOwnRules is their part of a batch.Rebuild. It merges the conditions in portions, since their events are larger than they are.
 func (l *Ledger) rebuildOwnRules(output *Output) {
+	switch {
+	case !l.needsRebuild:
+		l.grantListingBudget()
+	case l.ownRules.HasStoredUnlisted():
+		l.ownRules.SetListingBudget(0) // A loaded ledger lists exactly what the stored one did.
+	}
 	reporter := &report.Reporter{Context: &l.context}
 	mergeEvents := func() { l.tracker.Merge([]*report.Reporter{reporter}, l.getHeader(), output) }
 	l.ownRules.EvaluateAll(reporter, mergeEvents)
 	mergeEvents()
 }
 
+// SetLimit states the size at which the caller stops the ledger, or 0 for none. It decides how many conditions of own rules
+// each later call lists, and changes no verdict.
+func (l *Ledger) SetLimit(byteCount int64) { l.limitBytes = byteCount }
+
+// minListedBytes is the size of the conditions of own rules that even a full ledger lists, up to an eighth of its limit.
+const minListedBytes = 256 << 10
+
+// computeListingBudget returns what the conditions of own rules may add in one call. That is an eighth of the free memory,
+// because their events take several times their size until they are merged. In all they take no more than stays free.
+func (l *Ledger) computeListingBudget(current *settings.Settings, limitBytes int64) int64 {
+	if limitBytes == 0 || !current.Has(feature.UnlistedFindings) {
+		return ownrules.NoListingBudget
+	}
+	freeBytes, listedBytes := limitBytes-l.CountBytes(), l.tracker.CountOwnBytes()
+	return max(min(freeBytes/8, (freeBytes-listedBytes)/2), min(minListedBytes, limitBytes/8)-listedBytes, 0)
+}
+
+// grantListingBudget must precede each call that evaluates own rules.
+func (l *Ledger) grantListingBudget() {
+	if l.ownRules != nil {
+		l.ownRules.SetListingBudget(l.computeListingBudget(l.context.Settings, l.limitBytes))
+	}
+}
+
 // EstimateConfigureGrowth returns about what Configure would add to CountBytes: the conditions of the own rules that the ledger
-// lacks, less those of the rules that they replace. It evaluates both on every subject.
-func (l *Ledger) EstimateConfigureGrowth(evaluation *config.Evaluation, featureVersion int) int64 {
+// lacks, less those of the rules that they replace. It evaluates both on every subject. limitBytes is as in SetLimit.
+func (l *Ledger) EstimateConfigureGrowth(evaluation *config.Evaluation, featureVersion int, limitBytes int64) int64 {
 	if len(evaluation.OwnRules) == 0 {
 		return 0
 	}
@@ -58,7 +89,9 @@ func (l *Ledger) EstimateConfigureGrowth(evaluation *config.Evaluation, featureV
 		for _, rule := range listed {
 			context.Rules.Ensure(rule.Name)
 		}
-		return ownrules.New(context, l.cluster, listed, nil, contents{&l.pipeline}).EstimateConditionBytes()
+		trial := ownrules.New(context, nil, l.cluster, listed, nil, contents{&l.pipeline})
+		trial.SetListingBudget(l.computeListingBudget(context.Settings, limitBytes))
+		return trial.EstimateConditionBytes()
 	}
 	before, after := l.context.Settings.ListOwnRules(), context.Settings.ListOwnRules()
 	addedBytes := estimateDifference(after, before)

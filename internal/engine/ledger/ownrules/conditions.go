@@ -37,6 +37,10 @@ type ownRule struct {
 	checks rules.Checks[*subjectView]
 	// failureCount is the number of subjects for which the evaluation fails.
 	failureCount int
+	// unlistedCount is the number of subjects whose condition is unlisted. The other two are for the condition that stands for them.
+	unlistedCount  int
+	unlistedChecks rules.Checks[unlistedView]
+	unlistedMask   rules.Mask
 }
 
 func newOwnRule(registered *rules.Rule, definition config.OwnRule) *ownRule {
@@ -59,6 +63,7 @@ func newOwnRule(registered *rules.Rule, definition config.OwnRule) *ownRule {
 			Describe:    (*subjectView).describe,
 		}},
 	}
+	rule.unlistedChecks = newUnlistedChecks(registered)
 	return rule
 }
 
@@ -97,6 +102,11 @@ func (s *Set) updateConditions(kind rules.ObjectKind, key string, subject *rules
 	} else if after == (result{}) {
 		return
 	}
+	view := &subjectView{set: s, key: key, subject: cmp.Or(subject, new(rules.Object)), isAdopted: !isStated && s.reporter.IsAdoption()}
+	var isDeferred bool
+	if after.unlisted, isDeferred = s.selectUnlisted(view, kind, before, after.outcome); isDeferred {
+		return
+	}
 	if after == (result{}) {
 		conditions.Remove(record)
 		s.hasGarbage = true
@@ -106,8 +116,7 @@ func (s *Set) updateConditions(kind rules.ObjectKind, key string, subject *rules
 
 	// An action that changes nothing of what a failed rule reads cannot have broken it.
 	isUnchecked := isStated || after.failedInputs != before.failedInputs
-	view := &subjectView{set: s, key: key, subject: cmp.Or(subject, new(rules.Object)), isAdopted: !isStated && s.reporter.IsAdoption()}
-	for pending := before.broken ^ after.broken | before.failed | after.failed; pending != 0; pending &= pending - 1 {
+	for pending := before.broken ^ after.broken | before.failed | after.failed | (before.unlisted ^ after.unlisted); pending != 0; pending &= pending - 1 {
 		rule := s.kinds[kind].rules[bits.TrailingZeros64(pending)]
 		view.rule = rule
 		view.before = rule.getMask(before.outcome)
@@ -120,6 +129,10 @@ func (s *Set) updateConditions(kind rules.ObjectKind, key string, subject *rules
 		}
 		if view.after == failedBit && isUnchecked {
 			s.reporter.MarkUnchecked(rule.checks[0].Rule, view)
+		}
+		if (before.unlisted|after.unlisted)&rule.bit != 0 {
+			s.reportUnlisted(view, before.unlisted&rule.bit != 0, after.unlisted&rule.bit != 0)
+			continue
 		}
 		mask := view.before
 		report.Evaluate(s.reporter, rule.checks, view, &mask)
@@ -140,7 +153,7 @@ func (s *Set) forgetConditions() {
 	for kind := range s.kinds {
 		s.kinds[kind].conditions.Free()
 		for _, rule := range s.kinds[kind].rules {
-			rule.failureCount = 0
+			rule.failureCount, rule.unlistedCount, rule.unlistedMask = 0, 0, 0
 		}
 	}
 }
@@ -152,6 +165,9 @@ func (s *Set) Answer(query *report.Query) bool {
 	for kind := range rules.ObjectKindCount {
 		current := &s.kinds[kind]
 		index := slices.IndexFunc(current.rules, func(rule *ownRule) bool { return rule.name == query.Rule.Name })
+		if index >= 0 && query.Subject == report.UnlistedSubject {
+			return report.Answer(query, current.rules[index].unlistedChecks, unlistedView{current.rules[index]})
+		}
 		if record := current.conditions.Find(key); index >= 0 && record != 0 {
 			rule := current.rules[index]
 			view := &subjectView{set: s, rule: rule, key: key, subject: s.readSubject(kind, key), after: rule.getMask(current.conditions.Get(record).outcome)}

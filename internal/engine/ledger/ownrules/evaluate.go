@@ -17,6 +17,8 @@ type result struct {
 	outcome
 	// failedInputs combines the fingerprints of the groups that have a failed rule.
 	failedInputs fingerprint
+	// unlisted has those of the broken and failed rules whose condition the report.Tracker does not store.
+	unlisted uint64
 }
 
 // group is the rules of one kind of subject that read the same fields.

@@ -12,9 +12,10 @@ const (
 	conditionBytes = 88
 )
 
-// EstimateConditionBytes returns about the size of the conditions that EvaluateAll would find. It stores none, and the set must
-// not be used afterwards.
+// EstimateConditionBytes returns about the size of the conditions that EvaluateAll would find under the listing budget. It
+// stores none, and the set must not be used afterwards.
 func (s *Set) EstimateConditionBytes() (byteCount int64) {
+	var listedBytes int64
 	for _, kind := range expression.SubjectKinds {
 		if len(s.kinds[kind].rules) == 0 {
 			continue
@@ -23,9 +24,10 @@ func (s *Set) EstimateConditionBytes() (byteCount int64) {
 			subject := s.readSubject(kind, key)
 			decided := s.computeResult(kind, subject, s.findCandidates(kind, key, subject))
 			if count := bits.OnesCount64(decided.broken | decided.failed); count > 0 {
-				byteCount += int64(subjectBytes + len(key) + count*(conditionBytes+len(key)+len(subject.Tenant)+len(subject.Namespace)))
+				byteCount += int64(subjectBytes + len(key))
+				listedBytes += int64(count) * estimateConditionBytes(key, subject)
 			}
 		})
 	}
-	return byteCount
+	return byteCount + min(listedBytes, s.budgetBytes)
 }

@@ -17,6 +17,7 @@ import (
 	"reflect"
 	"slices"
 	"strings"
+	"unsafe"
 
 	"github.com/to-harbor/plimsoll/action"
 	"github.com/to-harbor/plimsoll/internal/config"
@@ -88,6 +89,7 @@ type Set struct {
 	usageWriter records.Writer
 	kinds       [rules.ObjectKindCount]kindState
 	evaluator
+	listing
 	poolsByNode      poolIndex
 	namespaceMembers namespaceIndex
 
@@ -103,10 +105,11 @@ type Set struct {
 }
 
 // New returns the rules of definitions, which context.Rules must have. EvaluateAll must precede the first action.
-func New(context *batch.Context, cluster string, definitions []config.OwnRule, measures []config.FleetMeasure, contents Contents) *Set {
+func New(context *batch.Context, tracker *report.Tracker, cluster string, definitions []config.OwnRule, measures []config.FleetMeasure, contents Contents) *Set {
 	s := &Set{context: context, contents: contents, definitions: definitions, isFlushed: true}
 	s.cluster, _ = action.SplitEpoch(cluster)
 	s.resolver = s.resolve
+	s.listing = listing{tracker: tracker, budgetBytes: NoListingBudget}
 	for kind := range s.kinds {
 		s.kinds[kind].conditions.SetHeap(context.Heap)
 		s.kinds[kind].usages.SetHeap(context.Heap)
@@ -262,6 +265,9 @@ func (s *Set) EvaluateAll(reporter *report.Reporter, mergeEvents func()) {
 }
 
 func (s *Set) finishEvaluation() {
+	if s.hasNewCounts {
+		s.updateUnlistedConditions()
+	}
 	if s.hasGarbage {
 		s.reclaim()
 	}
@@ -391,7 +397,7 @@ func (s *Set) evaluateEverySubject(mergeEvents func()) {
 			continue
 		}
 		s.removeVanishedSubjects(kind)
-		s.contents.VisitAll(kind, func(key, _ string) {
+		s.visitInListingOrder(kind, func(key string) {
 			if subject := s.readSubject(kind, key); subject != nil {
 				s.evaluateSubject(kind, key, subject, true)
 			}
@@ -435,7 +441,10 @@ func (s *Set) CountBytes() (count int64) {
 		return 0
 	}
 	for kind := range s.kinds {
-		count += s.kinds[kind].conditions.CountBytes() + s.kinds[kind].usages.CountBytes()
+		current := &s.kinds[kind]
+		count += current.conditions.CountBytes() + current.usages.CountBytes()
+		// The count decides where a ledger stops, so it must equal that of release 0.3.0, which has no result.unlisted.
+		count -= int64(current.conditions.Len()) * int64(unsafe.Sizeof(result{}.unlisted))
 	}
 	for _, current := range s.measures {
 		count += current.totals.CountBytes()

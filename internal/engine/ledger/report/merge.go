@@ -66,8 +66,8 @@ func (t *Tracker) Merge(reporters []*Reporter, header Header, output *Output) {
 	if len(summaries) > 1 {
 		sharedTenants = tenantLists{}
 	}
-	for len(events) > 0 {
-		actionIndex := events[0].actionIndex
+	for len(events)+len(summaries) > 0 {
+		actionIndex := findNextAction(events, summaries)
 		current := t.startStep(actionIndex, header, output)
 		current.tenantLists = sharedTenants
 		applied := takePrefix(&events, func(e *event) bool { return e.actionIndex == actionIndex })
@@ -94,6 +94,14 @@ func (t *Tracker) Merge(reporters []*Reporter, header Header, output *Output) {
 	for _, reporter := range reporters {
 		reporter.reset()
 	}
+}
+
+// findNextAction returns the lowest action index of both sorted lists. The violation of an unlisted condition has no event.
+func findNextAction(events []*event, summaries []*summary) uint32 {
+	if len(events) == 0 || len(summaries) > 0 && summaries[0].actionIndex < events[0].actionIndex {
+		return summaries[0].actionIndex
+	}
+	return events[0].actionIndex
 }
 
 // MarkActionUnchecked makes the only action of the current batch unchecked, unless it has an alert.
@@ -268,7 +276,7 @@ func (s *step) combineSummaries(summaries []*summary) (combined Activation, text
 		}
 		for index := range current.evidence {
 			evidence := &current.evidence[index]
-			evidence.Condition = s.nameCondition(rules.NewConditionID(current.rule, evidence.Subject))
+			evidence.Condition = s.nameEvidence(current.rule, &evidence.Subject)
 			current.addCount(current.rule.GetConditionRule(&evidence.Subject), -1)
 			affected := current.evidenceTenants[index]
 			if affected.names = append(affected.names, evidence.Tenants...); hasBreachTenants && !isOneBreach {

@@ -117,7 +117,7 @@ func (r *Reporter) CountExceptions() int { return r.exceptionCount }
 // reset drops the results of the batch.
 func (r *Reporter) reset() {
 	r.ActionIndex = 0
-	if len(r.events)+len(r.adoptions)+len(r.unchecked) == 0 {
+	if len(r.events)+len(r.summaries)+len(r.adoptions)+len(r.unchecked) == 0 {
 		return
 	}
 	clear(r.summaries)
@@ -229,20 +229,25 @@ func reportViolation[V rules.View](r *Reporter, checks rules.Checks[V], check *r
 		}
 	case !isCounted:
 		store.Put(&r.counted, violation, struct{}{})
-		if evidence := r.ensureSummary(check.Rule, violationSummary).addSubject(subject, view); evidence != nil {
-			describe := check.DescribeViolation
-			if describe == nil {
-				describe = check.Describe
-			}
-			describe(view, evidence)
-			evidence.Uncertainty = added.uncertainty.Describe()
-			r.finishViolation(evidence)
-		}
+		summarizeViolation(r, check, view, subject, added.uncertainty)
 	}
 	if condition != nil {
 		return condition.Bit
 	}
 	return 0
+}
+
+// summarizeViolation adds subject to the alert of the current action.
+func summarizeViolation[V rules.View](r *Reporter, check *rules.BoundCheck[V], view V, subject api.Subject, uncertainty rules.Uncertainty) {
+	if evidence := r.ensureSummary(check.Rule, violationSummary).addSubject(subject, view); evidence != nil {
+		describe := check.DescribeViolation
+		if describe == nil {
+			describe = check.Describe
+		}
+		describe(view, evidence)
+		evidence.Uncertainty = uncertainty.Describe()
+		r.finishViolation(evidence)
+	}
 }
 
 // reportOnset reports that a subject entered the condition of check. isBlamed says that a violation accounts for it.

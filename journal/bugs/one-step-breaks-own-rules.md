@@ -1,0 +1,24 @@
+# One step that broke own rules could exhaust every node
+
+**Found by** the author of [the earlier fix](own-rules-exhaust-memory.md) (a model), as its remainder.
+
+**How it showed.** With 24 rules, a snapshot of 5,000 pods took a ledger beyond a limit of 8 MiB. One `put_namespace` that changes a label does the same, and so does a configuration that bypasses the check of `config apply`,
+whose cluster then waited for good.
+
+**Cause.** The tracker stores a condition for each pair of subject and rule, a step cannot be divided, and nothing reserved that product.
+
+| Option | Outcome |
+|---|---|
+| Wait for room before the step | It needs a trial ledger, and the cluster never continues. Not built. |
+| Suspend the own rules of that cluster | Every later action is `unchecked`, and one tenant could cause that. Not built. |
+| Store all conditions of a subject in one record | No gate, but every reader of the tracker works by handle: pages, reviews, checkpoints. Not built. |
+| **A budget for listed conditions** | Chosen. A verdict needs only the subject's bits, which take constant memory. |
+
+**Fix.** Each call of a ledger may list an eighth of what is free below the limit in the log. A further condition is a bit in its subject's result, and one condition for each rule counts those.
+A snapshot and a rebuild spend the budget in the order of the keys, because the order of the records differs between nodes. A loaded ledger lists exactly the stored conditions, so the file's format is unchanged.
+
+**Still open** for a log of feature version 3, whose digests cover the keys of the conditions.
+
+**Tests.** `TestOneStepThatBreaksOwnRulesStaysWithinTheMemoryLimit`; `TestUnlistedFindingsChangeNoVerdict` compares random histories under random limits with an unlimited ledger, and with one that is restored.
+
+**Cost.** The ledger above has 1.3 MB. A snapshot or a rebuild evaluates each newly broken subject twice. A ledger without own rules does no further work.
