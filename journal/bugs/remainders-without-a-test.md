@@ -8,7 +8,6 @@ These are what the fixes of feature version 4 left, as their authors reported it
 | Moves with an archive | A store that is down refuses every move. A slow one can pause a cluster for 10 s in each of five attempts. |
 | Access | A token holder can use up the connections. An ID token above 32 KiB gets 431. Two issuers that publish one key are not compared. An empty field of a JSON body means "absent". |
 | Tenants' objects | A tenant's write rate and number of ordinary objects have no bound. Its approximated Calico or Antrea policy keeps other tenants' incidents open. |
-| `holders` | A query copies its cluster's ledger, and nothing reserves that memory. |
 | Sources | A source cannot find its cell's successor if every cell that it knew 30 s earlier is gone. |
 | Index periods of release 0.3.0 | `usage` reads them until they are rebuilt. |
 | Repeated pages | An alert can repeat at a change of epoch with a late request. After a restore, alerts in flight get another `raised_at`. |

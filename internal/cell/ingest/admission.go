@@ -50,8 +50,8 @@ type Limits struct {
 	ClusterCount int
 	// LedgerBytes bounds each ledger, and TotalLedgerBytes their sum.
 	LedgerBytes, TotalLedgerBytes int64
-	// IncidentBytes is the part of TotalLedgerBytes that incidents take.
-	IncidentBytes int64
+	// IncidentBytes is the part of TotalLedgerBytes that incidents take, and CopyBytes that of the ledgers that queries have copied.
+	IncidentBytes, CopyBytes int64
 }
 
 // Cell is a node's knowledge of its cell.

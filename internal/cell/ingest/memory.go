@@ -19,6 +19,8 @@ const (
 	// longQueueBytes is the Load.QueuedBytes above which a cluster shares the free memory with others like it. The
 	// shorter queues of 4,096 clusters add up to 1 GiB.
 	longQueueBytes = 256 << 10
+	// removalReserveDivisor gives the part of a limit that only a share with mostly removals may use.
+	removalReserveDivisor = 20
 )
 
 // checkMemory returns the reason why the ledgers have no room for s. otherBytes is the growth of the request's earlier
@@ -61,16 +63,17 @@ func (i *Ingester) checkMemory(s *share, total Load, limits Limits, fillsGap boo
 	}
 	reservedBytes := load.WaitingBytes + load.BacklogBytes + s.queue.getGrowthBytes() + addedBytes
 	// A snapshot replaces the ledger, and checkSnapshot has compared it with the limit.
-	if s.snapshotBytes == 0 && load.LedgerBytes+reservedBytes > limits.LedgerBytes {
-		return fmt.Errorf("%w: the ledger of cluster %s has %s, and its input could add %s, above %s",
+	if s.snapshotBytes == 0 && load.LedgerBytes+reservedBytes > limits.LedgerBytes-limits.LedgerBytes/removalReserveDivisor+s.getRemovalReserve(limits.LedgerBytes) {
+		return fmt.Errorf("%w: the ledger of cluster %s has %s, and its input could add %s, too much for %s",
 			ErrOverloaded, s.name, formatBytes(load.LedgerBytes), formatBytes(reservedBytes), limits.describeLedgerLimit())
 	}
 	availableBytes := limits.TotalLedgerBytes
 	if reservedBytes+load.QueuedBytes > limits.getSmallGrowthBytes() || load.LedgerBytes > availableBytes/10 {
 		availableBytes -= availableBytes / 10
 	}
+	availableBytes += s.getRemovalReserve(limits.TotalLedgerBytes)
 	totalReservedBytes := total.WaitingBytes + total.BacklogBytes + i.pendingGrowthBytes + otherBytes + addedBytes
-	total.LedgerBytes += total.FreeSpaceBytes
+	total.LedgerBytes += total.FreeSpaceBytes + limits.CopyBytes
 	if total.LedgerBytes+totalReservedBytes > availableBytes {
 		return fmt.Errorf("%w: the ledgers have %s, and their input could add %s, too much for %s",
 			ErrOverloaded, formatBytes(total.LedgerBytes), formatBytes(totalReservedBytes), limits.describeTotalLimit())
@@ -80,6 +83,15 @@ func (i *Ingester) checkMemory(s *share, total Load, limits Limits, fillsGap boo
 			ErrOverloaded, formatBytes(limits.IncidentBytes), limits.describeTotalLimit())
 	}
 	return nil
+}
+
+// getRemovalReserve returns the further memory that s may reserve under a limit of limitBytes. A source sends in version order, so
+// the removals that would shrink a full ledger come together with additions. Even if they remove nothing, the ledger does not stop.
+func (s *share) getRemovalReserve(limitBytes int64) int64 {
+	if s.netAdditionCount > 0 || s.snapshotBytes > 0 || len(s.transactionVersions) > 0 {
+		return 0
+	}
+	return limitBytes / removalReserveDivisor
 }
 
 // checkPartBitmaps bounds the incomplete actions whose parts are smaller than the bitmap that the first of them allocates.

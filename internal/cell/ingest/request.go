@@ -55,6 +55,8 @@ type share struct {
 	growthBytes, snapshotBytes int64
 	featureVersion             uint64
 	runs                       []run
+	// netAdditionCount is the number of whole actions that can add to a ledger, less that of the others.
+	netAdditionCount int
 	// transactionVersions has the version of each part of a transaction.
 	transactionVersions []int64
 	hasHeartbeat        bool
@@ -179,7 +181,12 @@ func (s *share) describeAction(described *action.Action, parts *partGrowth) {
 		parts.transactions.AddPart(described)
 		s.transactionVersions = append(s.transactionVersions, described.Version)
 	default:
-		s.growthBytes += ledger.EstimateGrowth(described)
+		if growthBytes := ledger.EstimateGrowth(described); growthBytes > 0 {
+			s.growthBytes += growthBytes
+			s.netAdditionCount++
+		} else {
+			s.netAdditionCount--
+		}
 	}
 	if last := len(s.runs) - 1; last >= 0 && !isSnapshot && !s.runs[last].isSnapshot && s.runs[last].lastVersion == described.PrevVersion {
 		s.runs[last].lastVersion = described.Version

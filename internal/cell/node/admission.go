@@ -97,6 +97,7 @@ func (n *Node) newCopyFilter() func(data []byte) []byte {
 
 // admission connects the ingester to the rest of the node. It implements ingest.Cell.
 type admission struct {
+	copies ledgerCopies
 	*environment
 	*status.Tracker
 	freshness   *freshness
@@ -192,7 +193,7 @@ func (a *admission) GetLimits() ingest.Limits {
 	return ingest.Limits{
 		Disk: a.disk.getCellLevel(), IsDiskNearReserve: a.disk.isCellNearReserve(), ClusterCount: a.options.MaxClusters,
 		LedgerBytes: a.pipeline.GetState().Config.Limits.GetLedgerBytes(), TotalLedgerBytes: a.options.getTotalLedgerBytes(),
-		IncidentBytes: a.getExcessIncidentBytes(),
+		IncidentBytes: a.getExcessIncidentBytes(), CopyBytes: a.getExcessCopyBytes(),
 	}
 }
 

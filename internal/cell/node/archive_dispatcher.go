@@ -49,6 +49,9 @@ type checkpointReplay struct {
 	clusters    map[string]*replayedCluster
 	queuedBytes int
 	round       *errgroup.Group
+	// reservation and reserveCluster are nil unless the replay answers a query from the node's own logs.
+	reservation    *copyReservation
+	reserveCluster func(name string) error
 }
 
 type replayedCluster struct {
@@ -57,6 +60,9 @@ type replayedCluster struct {
 	group        int
 	coveredIndex uint64
 	queue        []replayedInput
+	// reservation is that of checkpointReplay. isReserved is set once it has the cluster's present size.
+	reservation *copyReservation
+	isReserved  bool
 }
 
 type replayedInput struct {
@@ -218,7 +224,7 @@ func (r *checkpointReplay) ensureCluster(epoch string, group int) *replayedClust
 	if !isKnown {
 		if observer := r.newObserver(name); observer != nil {
 			target = &replayedCluster{machine: cluster.New(name, r.logs[group].Configure, r.buildOptions(observer)), observer: observer, group: group}
-			target.coveredIndex = r.absentIndex
+			target.coveredIndex, target.reservation = r.absentIndex, r.reservation
 		}
 		r.clusters[name] = target
 	}
@@ -238,6 +244,14 @@ func (r *checkpointReplay) startRound(isLast bool) error {
 	for target := range maps.Values(r.clusters) {
 		if target != nil && (isLast || len(target.queue) > 0) {
 			tasks, target.queue = append(tasks, task{target, target.queue}), nil
+		}
+	}
+	for _, next := range tasks {
+		if r.reserveCluster != nil && !next.isReserved {
+			if err := r.reserveCluster(next.machine.Name()); err != nil {
+				return err
+			}
+			next.isReserved = true
 		}
 	}
 	slices.SortFunc(tasks, func(a, b task) int { return cmp.Compare(len(b.inputs), len(a.inputs)) })
@@ -315,6 +329,8 @@ func (c *replayedCluster) runSteps(at time.Time) error {
 		results, err := c.machine.RunSteps(0)
 		for index := 0; err == nil && index < len(results); index++ {
 			err = c.observer.ObserveOutcome(&results[index].Outcome, at)
+			// The ledger can have been larger than it is at present.
+			err = cmp.Or(err, c.reservation.reserveBytes(results[index].Name, results[index].Outcome.State.LedgerBytes))
 		}
 		if err != nil {
 			return err

@@ -23,6 +23,11 @@ func (n *Node) WriteExport(ctx context.Context, window export.Window, output io.
 	if err := n.SyncCluster(ctx, name); err != nil {
 		return err
 	}
+	reservation := n.newCopyReservation()
+	defer reservation.release()
+	if err := reservation.reserveCluster(ctx, name); err != nil {
+		return err
+	}
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	source := export.Source{Cluster: n.loader.pipelineOptions.Cluster}

@@ -26,6 +26,8 @@ type history struct {
 	resumedAt  time.Time
 	// readEntries returns at least one committed entry of group from first on, or io.EOF.
 	readEntries func(log *carryingLog, group int, first uint64) ([]replica.Entry, error)
+	// reserveCopy is copyReservation.reserveCluster.
+	reserveCopy func(reservation *copyReservation, name string) error
 }
 
 // listHistories returns every retained state from which the logs are complete, oldest first. They stay on disk until
@@ -34,16 +36,17 @@ func (n *Node) listHistories(ctx context.Context) (histories []*history, err err
 	readEntries := func(log *carryingLog, group int, first uint64) ([]replica.Entry, error) {
 		return n.readEntries(ctx, log, group, first)
 	}
+	reserveCopy := func(reservation *copyReservation, name string) error { return reservation.reserveCluster(ctx, name) }
 	var listed []*history
 	err = n.runOperation(ctx, func(done func(error)) {
 		truncatedIndexes := n.listTruncatedIndexes()
 		if isLegacy, isDecided := n.loader.probe.Poll(); slices.Max(truncatedIndexes) == 0 && isDecided && !isLegacy {
-			listed = append(listed, &history{node: n, readEntries: readEntries})
+			listed = append(listed, &history{node: n, readEntries: readEntries, reserveCopy: reserveCopy})
 		}
 		for _, start := range n.checkpoints.List() {
 			if start.CanStartExport() && start.Covers(truncatedIndexes) {
 				n.checkpointer.pinUntilDone(ctx, start)
-				listed = append(listed, &history{node: n, start: start, isRestored: n.log.IsOrigin(start.Positions), readEntries: readEntries})
+				listed = append(listed, &history{node: n, start: start, isRestored: n.log.IsOrigin(start.Positions), readEntries: readEntries, reserveCopy: reserveCopy})
 			}
 		}
 		if len(listed) == 0 {

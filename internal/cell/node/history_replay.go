@@ -110,10 +110,12 @@ func (h *history) replayGroup(group int, until time.Time, newObserver func(name 
 		logs: make([]pipeline.LogState, group+1), hasEnded: make([]bool, group+1),
 		clocks: slices.Repeat([]entryClock{newCheckpointClock(h.getStartTime(), n.GetCellTime().Add(archive.MaxClockDifference))}, group+1),
 	}
-	replay.logs[group] = state
+	replay.logs[group], replay.reservation = state, n.newCopyReservation()
+	replay.reserveCluster = func(name string) error { return h.reserveCopy(replay.reservation, name) }
 	replay.options.Panics = nil // A panic in an observer must not mark a step of the live cluster.
 	defer func() {
 		replay.close()
+		replay.reservation.release()
 		if err := deleteFiles(); err != nil {
 			n.logger.Warn("cannot delete the store of a history query", "error", err)
 		}
@@ -156,11 +158,14 @@ func (h *history) loadGroup(replay *checkpointReplay, group int) (index uint64, 
 		if replay.clusters[listed.Name] = nil; observer == nil {
 			continue
 		}
+		if err := replay.reserveCluster(listed.Name); err != nil {
+			return 0, err
+		}
 		loaded, err := h.node.loadCluster(h.start, listed, replay.buildOptions(observer))
 		if err != nil {
 			return 0, err
 		}
-		replayed := &replayedCluster{machine: loaded.Cluster, observer: observer, group: group, coveredIndex: listed.CoveredIndex}
+		replayed := &replayedCluster{machine: loaded.Cluster, observer: observer, group: group, coveredIndex: listed.CoveredIndex, reservation: replay.reservation, isReserved: true}
 		replay.clusters[listed.Name], index = replayed, min(index, listed.CoveredIndex)
 		if err := replayed.resume(); err != nil {
 			return 0, err

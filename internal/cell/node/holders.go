@@ -113,6 +113,8 @@ func newLostWindowLister(verdicts *verdict.Store) func(epoch string) []api.Versi
 	}
 }
 
+var errLongRead = errors.New("the query examines more than maxLiveHolderCount objects")
+
 // ledgerHolders is what a ledger had at a version.
 type ledgerHolders struct {
 	epoch    string
@@ -122,8 +124,13 @@ type ledgerHolders struct {
 }
 
 func (n *Node) listPresentHolders(ctx context.Context, name string, query api.HolderQuery) (api.HolderList, error) {
-	present, isComplete, err := n.readLiveHolders(ctx, name, query.HolderFilter)
-	if err == nil && !isComplete {
+	present, err := n.readLiveHolders(ctx, name, func(current *ledger.Ledger) ([]*api.Holding, error) {
+		if holders, isComplete := current.ListHolders(query.HolderFilter, maxLiveHolderCount); isComplete {
+			return holders, nil
+		}
+		return nil, errLongRead
+	})
+	if errors.Is(err, errLongRead) {
 		present, err = n.readCopiedHolders(ctx, name, query.HolderFilter)
 	}
 	if err != nil {
@@ -145,20 +152,21 @@ func (n *Node) listPresentHolders(ctx context.Context, name string, query api.Ho
 	return intervals.DescribePresent(published, present.version, now, present.holders), nil
 }
 
-func (n *Node) readLiveHolders(ctx context.Context, name string, filter api.HolderFilter) (_ ledgerHolders, isComplete bool, err error) {
+// readLiveHolders pauses the cluster name while listHolders reads its ledger.
+func (n *Node) readLiveHolders(ctx context.Context, name string, listHolders func(*ledger.Ledger) ([]*api.Holding, error)) (ledgerHolders, error) {
 	// The task can outlast ctx, so it must not write the results.
 	var present ledgerHolders
-	var hasAll bool
-	err = n.WithCluster(ctx, name, func(machine *cluster.Cluster) error {
+	var listErr error
+	err := n.WithCluster(ctx, name, func(machine *cluster.Cluster) error {
 		return machine.ReadLedger(func(epoch string, current *ledger.Ledger) {
 			present.epoch, present.version, present.coverage = epoch, current.Version(), current.Coverage()
-			present.holders, hasAll = current.ListHolders(filter, maxLiveHolderCount)
+			present.holders, listErr = listHolders(current)
 		})
 	})
 	if err != nil {
-		return ledgerHolders{}, false, err
+		return ledgerHolders{}, err
 	}
-	return present, hasAll, nil
+	return present, listErr
 }
 
 func (n *Node) readCopiedHolders(ctx context.Context, name string, filter api.HolderFilter) (ledgerHolders, error) {
@@ -166,6 +174,16 @@ func (n *Node) readCopiedHolders(ctx context.Context, name string, filter api.Ho
 		return ledgerHolders{}, err
 	}
 	defer n.releaseHistorySlot()
+	reservation := n.newCopyReservation()
+	defer reservation.release()
+	if err := reservation.reserveCluster(ctx, name); errors.Is(err, errNoRoomForCopy) {
+		// Only this cluster waits, for less time than a copy takes.
+		return n.readLiveHolders(ctx, name, func(current *ledger.Ledger) ([]*api.Holding, error) {
+			return intervals.CollectHolders(current, filter, n.getMaxHolderCount())
+		})
+	} else if err != nil {
+		return ledgerHolders{}, err
+	}
 	var state cluster.LedgerState
 	err := n.WithCluster(ctx, name, func(machine *cluster.Cluster) (err error) {
 		state, err = machine.FreezeLedger()

@@ -299,14 +299,48 @@ func TestOneStepThatBreaksOwnRulesStaysWithinTheMemoryLimit(t *testing.T) {
 	}
 }
 
-func TestOpenBugRemovalsWaitBehindARefusedAction(t *testing.T) {
-	c := startCell(t, 1, func(options *Options) { options.MemoryLimitBytes = 8 << 20 })
-	last := c.fillLedger(testCluster)
-	actions := buildBinds(testCluster, last+1, 2*last)
-	for index := 10; index < len(actions); index++ {
-		actions[index].Body = &action.Unbind{Pod: buildBind(int64(index)).Pod}
+// buildRemovals returns additionCount binds after the version last, and then the unbinds of the pods from firstPod on.
+func buildRemovals(last int64, additionCount, removalCount int, firstPod int64) []action.Action {
+	actions := buildBinds(testCluster, last+1, last+int64(additionCount+removalCount))
+	for index := range removalCount {
+		actions[additionCount+index].Body = &action.Unbind{Pod: buildBind(firstPod + int64(index)).Pod}
 	}
-	require.ErrorIs(t, c.submitActions("n1", actions...), ErrOverloaded, "the bug is fixed: remove its known issue")
+	return actions
+}
+
+func TestFullLedgerAdmitsAdditionsThatComeWithRemovals(t *testing.T) {
+	for name, limits := range map[string]config.Limits{"all ledgers": {}, "one ledger": {LedgerBytes: 1 << 20}} {
+		t.Run(name, func(t *testing.T) {
+			c := startSmallCell(t, FeatureVersion)
+			require.NoError(t, c.applyConfig("n1", &config.Config{Limits: limits}, 1))
+			last := c.fillLedger(testCluster)
+			// Removals without an effect use up the reserve, but stop no ledger and refuse no other cluster.
+			filledVersion := last
+			for ; c.submitActions("n1", buildRemovals(last, 50, 50, 1<<30)...) == nil; last += 100 {
+				c.waitUntilChecked(testCluster, last+100)
+				c.RunFor(100 * time.Millisecond)
+			}
+			require.Greater(t, last, filledVersion)
+			require.NoError(t, c.submitActions("n1", buildBinds("other", 1, 100)...))
+			require.NoError(t, c.submitActions("n1", buildRemovals(last, 0, 200, 1)...))
+			last += 200
+			c.waitUntilChecked(testCluster, last)
+			c.RunFor(100 * time.Millisecond)
+
+			require.ErrorIs(t, c.submitActions("n1", buildBinds(testCluster, last+1, last+10)...), ErrOverloaded)
+			require.NoError(t, c.submitActions("n1", buildRemovals(last, 10, 2000, 201)...))
+			c.waitUntilChecked(testCluster, last+2010)
+			c.RunFor(100 * time.Millisecond)
+			require.NoError(t, c.submitActions("n1", buildBinds(testCluster, last+2011, last+2020)...))
+		})
+	}
+}
+
+// A source that waits for the acknowledgement of this request never sends its later removals.
+func TestOpenBugRemovalsWaitBehindARefusedRequest(t *testing.T) {
+	c := startSmallCell(t, FeatureVersion)
+	last := c.fillLedger(testCluster)
+	require.ErrorIs(t, c.submitActions("n1", buildRemovals(last, 11, 10, 1)...), ErrOverloaded, "the bug is fixed: remove its known issue")
 	t.Skip("expected failure")
 }
 

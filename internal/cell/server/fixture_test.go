@@ -131,6 +131,8 @@ type testServer struct {
 	client  *client.Client
 	// gapTimeout is that of the node, or 0 for the default.
 	gapTimeout time.Duration
+	// memoryLimitBytes is that of the node, or 0 for the default.
+	memoryLimitBytes int64
 	// nextStatusBody replaces the next reply of GET /v1/status.
 	nextStatusBody atomic.Pointer[string]
 }
@@ -198,11 +200,12 @@ func (s *testServer) start(t *testing.T, options Options) {
 	machine.Platform.VolatilePath = filepath.Join(t.TempDir(), "restart-proof")
 	options.Leases, options.Incidents = lease.NewTable(), incident.NewTracker()
 	member, err := node.Open(machine.Platform, node.Options{
-		Name:          "n1",
-		DataDirectory: directory,
-		GapTimeout:    s.gapTimeout,
-		Logger:        slog.New(slog.DiscardHandler),
-		OnFailure:     func(err error) { t.Error(err) },
+		Name:             "n1",
+		DataDirectory:    directory,
+		GapTimeout:       s.gapTimeout,
+		MemoryLimitBytes: s.memoryLimitBytes,
+		Logger:           slog.New(slog.DiscardHandler),
+		OnFailure:        func(err error) { t.Error(err) },
 		StateMachines: map[string]node.StateMachine{
 			fleet.MachineName: options.Ownership, lease.MachineName: options.Leases, incident.MachineName: options.Incidents,
 		},
