@@ -93,7 +93,7 @@ func (s *Set) visitInListingOrder(kind rules.ObjectKind, evaluate func(key strin
 // reportUnlisted is report.Evaluate for a condition that is unlisted before or after the change.
 func (s *Set) reportUnlisted(view *subjectView, wasUnlisted, isUnlisted bool) {
 	rule := view.rule
-	report.ReportUnlisted(s.reporter, &rule.checks[0], view, view.before)
+	report.EvaluateUnlisted(s.reporter, &rule.checks[0], view, view.before)
 	switch {
 	case wasUnlisted == isUnlisted:
 		return
@@ -102,7 +102,7 @@ func (s *Set) reportUnlisted(view *subjectView, wasUnlisted, isUnlisted bool) {
 	default:
 		rule.unlistedCount--
 		if view.after != 0 {
-			report.ReportListing(s.reporter, &rule.checks[bits.TrailingZeros64(uint64(view.after))], view)
+			report.BeginListing(s.reporter, &rule.checks[bits.TrailingZeros64(uint64(view.after))], view)
 		}
 	}
 	s.hasNewCounts = true

@@ -9,9 +9,9 @@ import (
 // store. No object is both a pod and a claim.
 var UnlistedSubject = api.Subject{Pod: "*", Claim: "*"}
 
-// ReportUnlisted is Evaluate for one check of a condition that the Tracker does not store, so it reports only a violation.
+// EvaluateUnlisted is Evaluate for one check of a condition that the Tracker does not store, so it reports only a violation.
 // Its caller keeps the condition of UnlistedSubject active.
-func ReportUnlisted[V rules.View](r *Reporter, check *rules.BoundCheck[V], view V, before rules.Mask) {
+func EvaluateUnlisted[V rules.View](r *Reporter, check *rules.BoundCheck[V], view V, before rules.Mask) {
 	if !check.Holds(view) || !isViolated(r, check, view, before) {
 		return
 	}
@@ -20,8 +20,8 @@ func ReportUnlisted[V rules.View](r *Reporter, check *rules.BoundCheck[V], view 
 	}
 }
 
-// ReportListing reports that the Tracker stores a condition from now on that was unlisted.
-func ReportListing[V rules.View](r *Reporter, check *rules.BoundCheck[V], view V) {
+// BeginListing reports that the Tracker stores a condition from now on that was unlisted.
+func BeginListing[V rules.View](r *Reporter, check *rules.BoundCheck[V], view V) {
 	reportOnset(r, check, view, false)
 }
 
