@@ -157,12 +157,17 @@ func (p *Pipeline) applyControlEntry(entry decodedEntry, accepted []control.Effe
 func (p *Pipeline) publish(accepted []control.Effects, byteCount int) {
 	c := &p.control
 	index, settings, revision := c.appliedIndex, c.state.Config, c.state.Revision
+	decode := newResultDecoder(accepted)
+	// An idle publisher decodes by itself, since on a busy host it would wait longer for another thread to get a core.
+	if byteCount >= minStagedBytes && c.publishingTasks > c.observingCount {
+		go func() { _, _ = decode() }()
+	}
 	c.publishingBytes += byteCount
 	c.publishingTasks++
 	var published publication
 	var runners []*runner
 	p.submitStages(byteCount >= minStagedBytes, func(trailing *trailingCalls) error {
-		err := p.publisher.applyAll(accepted, byteCount, &published, trailing)
+		err := p.publisher.applyAll(accepted, decode, &published, trailing)
 		published.hasUnwrittenBlocks = p.publisher.store.HasUnwrittenBlocks()
 		runners = make([]*runner, len(published.results))
 		var name string

@@ -5,9 +5,8 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"sync"
 	"time"
-
-	"github.com/sourcegraph/conc/iter"
 
 	"github.com/to-harbor/plimsoll/api"
 	"github.com/to-harbor/plimsoll/internal/alerting/verdict"
@@ -17,8 +16,6 @@ import (
 	"github.com/to-harbor/plimsoll/internal/config"
 	"github.com/to-harbor/plimsoll/internal/engine/cluster"
 )
-
-const maxDecoders = 4
 
 // StateMachine is replicated state that another package keeps on top of the control log. Its methods are called
 // serially, in control log order, and must be deterministic. A time is that of the entry, and can step back.
@@ -86,12 +83,12 @@ func newPublisher(store *verdict.Store, machines map[string]StateMachine) *publi
 	return created
 }
 
-// applyAll publishes what is pending, and then the effects of consecutive entries, which have byteCount bytes. It adds
+// applyAll publishes what is pending, and then the effects of consecutive entries, whose results decode returns. It adds
 // the second stage to trailing. The outcomes in published are complete after that.
-func (p *publisher) applyAll(entries []control.Effects, byteCount int, published *publication, trailing *trailingCalls) error {
+func (p *publisher) applyAll(entries []control.Effects, decode func() ([]*cluster.Result, error), published *publication, trailing *trailingCalls) error {
 	p.trailing = trailing
 	defer func() { p.trailing = nil }()
-	results, err := decodeResults(entries, byteCount)
+	results, err := decode()
 	if err != nil {
 		return err
 	}
@@ -113,28 +110,22 @@ func (p *publisher) applyAll(entries []control.Effects, byteCount int, published
 	return nil
 }
 
-// decodeResults returns the results of all entries, in order. It decodes those of a storm in parallel.
-func decodeResults(entries []control.Effects, byteCount int) ([]*cluster.Result, error) {
-	var encoded []control.Result
-	for index := range entries {
-		encoded = append(encoded, entries[index].Results...)
-	}
-	results := make([]*cluster.Result, len(encoded))
-	errs := make([]error, len(encoded))
-	decode := func(index int, accepted *control.Result) {
-		var err error
-		if results[index], err = accepted.Decode(); err != nil {
-			errs[index] = fmt.Errorf("decode step %d of cluster %s: %w", accepted.To.Step, accepted.Name, err)
+// newResultDecoder returns a function that returns the results of all entries, in order. Its first caller decodes them.
+func newResultDecoder(entries []control.Effects) func() ([]*cluster.Result, error) {
+	return sync.OnceValues(func() (results []*cluster.Result, err error) {
+		for index := range entries {
+			results = slices.Grow(results, len(entries[index].Results))
+			for resultIndex := range entries[index].Results {
+				accepted := &entries[index].Results[resultIndex]
+				result, err := accepted.Decode()
+				if err != nil {
+					return nil, fmt.Errorf("decode step %d of cluster %s: %w", accepted.To.Step, accepted.Name, err)
+				}
+				results = append(results, result)
+			}
 		}
-	}
-	if byteCount >= minStagedBytes && len(encoded) > 1 {
-		iter.Iterator[control.Result]{MaxGoroutines: maxDecoders}.ForEachIdx(encoded, decode)
-	} else {
-		for index := range encoded {
-			decode(index, &encoded[index])
-		}
-	}
-	return results, errors.Join(errs...)
+		return results, nil
+	})
 }
 
 // apply can be called again after kv.ErrNotFetched, which precedes any change for the result that has caused it.
