@@ -60,8 +60,13 @@ var needsEscape = func() (table [256]byte) {
 
 func (w *LineWriter) appendText(text string) {
 	var escapes byte
-	for index := range len(text) {
-		escapes |= needsEscape[text[index]]
+	rest := text
+	for ; len(rest) >= 8; rest = rest[8:] {
+		escapes |= needsEscape[rest[0]] | needsEscape[rest[1]] | needsEscape[rest[2]] | needsEscape[rest[3]] |
+			needsEscape[rest[4]] | needsEscape[rest[5]] | needsEscape[rest[6]] | needsEscape[rest[7]]
+	}
+	for index := range len(rest) {
+		escapes |= needsEscape[rest[index]]
 	}
 	if escapes != 0 {
 		w.appendWithLibrary(text)

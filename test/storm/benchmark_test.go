@@ -37,12 +37,14 @@ type storm struct {
 	name                                                     string
 	preset                                                   simulator.Preset
 	firstCluster, clusterCount, roundCount, batchActionCount int
+	// fleetActionCount, if it is set, is the actions of a round in the whole fleet, of which each cluster sends its share instead.
+	fleetActionCount int
 }
 
 var storms = []storm{
-	{"alert-storm", simulator.PresetAlertStorm, 0, 4, 1000, 50},
-	{"bad-release-largest", simulator.PresetBadRelease, 0, 1, 600, 250},
-	{"bad-release-small", simulator.PresetBadRelease, 20, 80, 1000, 3},
+	{"alert-storm", simulator.PresetAlertStorm, 0, 4, 1000, 50, 0},
+	{"bad-release-largest", simulator.PresetBadRelease, 0, 1, 600, 250, 0},
+	{"bad-release-small", simulator.PresetBadRelease, 20, 80, 1000, 3, 0},
 }
 
 // record returns the result of each step after the initial state.
@@ -66,7 +68,12 @@ func (s storm) record(tb testing.TB, timer stageTimer) (results []cluster.Result
 	}
 	for round := range s.roundCount {
 		for _, source := range sources {
-			input, err := generateInput(source, func(count int) bool { return count == s.batchActionCount }).Decode()
+			share := source.Weight * float64(s.fleetActionCount)
+			actionCount := s.batchActionCount + int(share*float64(round+1)) - int(share*float64(round))
+			if actionCount == 0 {
+				continue
+			}
+			input, err := generateInput(source, func(count int) bool { return count == actionCount }).Decode()
 			require.NoError(tb, err)
 			machine := cell.Clusters[source.Name]
 			timer.measure("evaluate", func() {

@@ -209,7 +209,7 @@ func (s *Store) readCopies(name string, after, last uint64) (entries []decodedEn
 		if err != nil || block == nil {
 			return entries, err
 		}
-		lines, err := blockDecompressor.DecodeAll(block, nil)
+		lines, err := decompressLines(block)
 		if err != nil {
 			return nil, fmt.Errorf("decompress the alerts of cluster %s after seq %d: %w", name, after, err)
 		}

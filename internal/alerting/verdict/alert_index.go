@@ -132,6 +132,8 @@ type posting struct {
 	// term is encoded as by appendTerm.
 	term   []byte
 	bitmap uint64
+	// successor is the index of the term that last followed this one.
+	successor int
 }
 
 // blockIndexer reuses its buffers for one block after the other.
@@ -149,21 +151,37 @@ func (x *blockIndexer) collectPostings(entries []feedEntry, hasAnyTenantIndex bo
 	if x.indexes == nil {
 		x.indexes = map[string]int{}
 	}
+	previous := -1
 	for alertIndex := range entries {
 		for encoded := range entries[alertIndex].iterateTerms() {
 			if encoded[0] == fieldAnyTenant && !hasAnyTenantIndex {
 				continue
 			}
-			key := unsafe.String(&encoded[0], len(encoded)) // An entry is immutable.
-			index, found := x.indexes[key]
-			if !found {
-				index = len(x.postings)
-				x.indexes[key] = index
-				x.postings = append(x.postings, posting{term: encoded})
-			}
-			x.postings[index].bitmap |= 1 << alertIndex
+			previous = x.findPosting(encoded, previous)
+			x.postings[previous].bitmap |= 1 << alertIndex
 		}
 	}
+}
+
+// findPosting returns the index of the posting of encoded, which it adds if necessary. previous is that of the preceding
+// term, or -1. The alerts of a storm list nearly the same tenants in the same order, so most terms need no lookup.
+func (x *blockIndexer) findPosting(encoded []byte, previous int) int {
+	if previous >= 0 {
+		if expected := x.postings[previous].successor; bytes.Equal(x.postings[expected].term, encoded) {
+			return expected
+		}
+	}
+	key := unsafe.String(&encoded[0], len(encoded)) // An entry is immutable.
+	index, found := x.indexes[key]
+	if !found {
+		index = len(x.postings)
+		x.indexes[key] = index
+		x.postings = append(x.postings, posting{term: encoded})
+	}
+	if previous >= 0 {
+		x.postings[previous].successor = index
+	}
+	return index
 }
 
 // appendIndexEntries appends the index entries of a full block.

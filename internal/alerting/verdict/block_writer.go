@@ -3,23 +3,13 @@ package verdict
 import (
 	"sync"
 
-	"github.com/klauspost/compress/zstd"
-
 	"github.com/to-harbor/plimsoll/internal/base/kv"
 )
 
 // Compressing and indexing a full block of the feed takes several times as long as appending its alerts. Both are pure
 // functions of the block, so they run on other goroutines while readers get its alerts from the tail. The block is
 // written at a point that depends only on the calls of the Store, never on the timing of those goroutines.
-const (
-	maxUnwrittenBlocks = 8
-	compressorCount    = 4
-)
-
-var (
-	blockCompressor, _   = zstd.NewWriter(nil, zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithEncoderConcurrency(compressorCount), zstd.WithWindowSize(1<<18))
-	blockDecompressor, _ = zstd.NewReader(nil, zstd.WithDecoderMaxMemory(1<<30))
-)
+const maxUnwrittenBlocks = 8
 
 // unwrittenBlock is a full block of the feed on its way to the key-value store.
 type unwrittenBlock struct {
@@ -28,9 +18,11 @@ type unwrittenBlock struct {
 	copies  []copiedBlock
 	// hasAnyTenantIndex is that of the store when the block became full.
 	hasAnyTenantIndex bool
-	// writes is valid once encoding has ended.
+	// hasRuns selects the form of a storm.
+	hasRuns bool
+	// writes is valid after ensureEncoded.
 	writes   []kv.Entry
-	encoding sync.WaitGroup
+	encoding sync.Once
 }
 
 // copiedBlock is the alerts of one cluster in a block.
@@ -43,32 +35,36 @@ type copiedBlock struct {
 
 // blockEncoder has the buffers that encoding a block reuses.
 type blockEncoder struct {
-	lines, frame []byte
-	indexer      blockIndexer
+	linesCompressor
+	indexer blockIndexer
 }
 
 var blockEncoders = sync.Pool{New: func() any { return new(blockEncoder) }}
 
-func (e *blockEncoder) compressEntries(entries []feedEntry) []byte {
-	e.lines = e.lines[:0]
-	for index := range entries {
-		e.lines = append(e.lines, entries[index].line...)
-	}
-	e.frame = blockCompressor.EncodeAll(e.lines, e.frame[:0])
-	return append([]byte(nil), e.frame...)
-}
+// ensureEncoded returns once writes is valid. It does the work itself if no other goroutine has begun it.
+func (b *unwrittenBlock) ensureEncoded() { b.encoding.Do(b.encode) }
 
 func (b *unwrittenBlock) encode() {
 	encoder := blockEncoders.Get().(*blockEncoder)
 	defer blockEncoders.Put(encoder)
-	frame := encoder.compressEntries(b.entries)
-	b.writes = append(b.writes, kv.Entry{Key: blockPrefix.WithNumber(b.number), Value: frame})
+	compress := encoder.compressFrame
+	if b.hasRuns {
+		compress = encoder.compressRuns
+	}
+	block := compress(b.entries)
+	b.writes = append(make([]kv.Entry, 0, 2+bucketCount+len(b.copies)), kv.Entry{Key: blockPrefix.WithNumber(b.number), Value: block})
 	b.writes = encoder.indexer.appendIndexEntries(b.writes, b.number, b.entries, b.hasAnyTenantIndex)
 	for _, copied := range b.copies {
-		if len(copied.entries) < len(b.entries) {
-			frame = encoder.compressEntries(copied.entries)
+		write := kv.Entry{Key: copied.key}
+		switch {
+		case len(copied.entries) == len(b.entries):
+			write.Value = block
+		case b.hasRuns:
+			write.Value = encoder.selectRuns(copied.entries[0].clusterName)
+		default:
+			write.Value = encoder.compressFrame(copied.entries)
 		}
-		b.writes = append(b.writes, kv.Entry{Key: copied.key, Value: frame})
+		b.writes = append(b.writes, write)
 	}
 }
 
@@ -83,7 +79,8 @@ func (s *Store) appendEntries(entries []feedEntry) error {
 		block := &unwrittenBlock{number: f.LastSeq/blockAlertCount - 1, entries: keepLast(f.Tail, blockAlertCount)}
 		block.hasAnyTenantIndex = s.state.Retention.HasAnyTenantIndex
 		block.copies = s.copyBlock(block.entries, f.LastSeq-blockAlertCount+1)
-		block.encoding.Go(block.encode)
+		block.hasRuns = s.state.Retention.HasStormBlocks && isStormBlock(block.entries)
+		go block.ensureEncoded()
 		s.unwrittenBlocks = append(s.unwrittenBlocks, block)
 		if err := s.writeBlocks(maxUnwrittenBlocks); err != nil {
 			return err
@@ -100,7 +97,7 @@ func (s *Store) appendEntries(entries []feedEntry) error {
 func (s *Store) writeBlocks(keptCount int) error {
 	for len(s.unwrittenBlocks) > keptCount {
 		block := s.unwrittenBlocks[0]
-		block.encoding.Wait()
+		block.ensureEncoded()
 		if err := s.store.Write(block.writes...); err != nil {
 			return err
 		}

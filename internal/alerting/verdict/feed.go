@@ -73,7 +73,7 @@ func (r *lineReader) readLine(seq uint64) ([]byte, error) {
 	if number := (seq - 1) / blockAlertCount; lines == nil || number != r.blockNumber {
 		data, err := r.feed.store.Get(blockPrefix.WithNumber(number))
 		if err == nil {
-			data, err = blockDecompressor.DecodeAll(data, nil)
+			data, err = decompressLines(data)
 		}
 		if err != nil {
 			return nil, fmt.Errorf("read alert block %d: %w", number, err)

@@ -38,6 +38,8 @@ type retention struct {
 	CopiesCheckedAt time.Duration `json:"copies_checked_at,omitempty"`
 	// HasAnyTenantIndex is set once feature.AnyTenantIndex is active.
 	HasAnyTenantIndex bool `json:"has_any_tenant_index,omitempty"`
+	// HasStormBlocks is set once feature.StormBlocks is active.
+	HasStormBlocks bool `json:"has_storm_blocks,omitempty"`
 	// HasLargeSegments is set once feature.LargeSegments is active.
 	HasLargeSegments bool `json:"has_large_segments,omitempty"`
 
@@ -111,6 +113,7 @@ func (s *Store) ApplyFeatureVersion(version feature.Version) {
 	r := &s.state.Retention
 	r.HasLargeSegments = r.HasLargeSegments || version.Has(feature.LargeSegments)
 	r.HasAnyTenantIndex = r.HasAnyTenantIndex || version.Has(feature.AnyTenantIndex)
+	r.HasStormBlocks = r.HasStormBlocks || version.Has(feature.StormBlocks)
 }
 
 // isOpenSegmentFull is t.isOpenSegmentFull for the present clock and number of epochs.

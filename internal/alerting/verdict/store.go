@@ -100,6 +100,7 @@ func CheckFormat(fs vfs.FS, checkpointDirectory string) error {
 // Open restores the state of a checkpoint that was written to checkpointDirectory, or starts empty if that is "".
 func Open(checkpointDirectory string, options Options) (_ *Store, err error) {
 	options.Logger, options.TailBytes = cmp.Or(options.Logger, slog.Default()), cmp.Or(options.TailBytes, defaultTailBytes)
+	options.Storage.HasCompressedValues = true
 	s := &Store{
 		options: options, state: state{Clusters: map[string]*epoch{}, Copies: map[string]alertCopies{}},
 		alertSignal: make(chan struct{}), summaries: map[string]ClusterState{}, epochs: map[string][]*epoch{},

@@ -9,6 +9,7 @@ import (
 	"sync"
 
 	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/sstable"
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
@@ -55,6 +56,9 @@ func openPebble(checkpointDirectory string, options Options) (backend, error) {
 			DataCorruption:  func(info pebble.DataCorruptionInfo) { fs.recordError(info.Details) },
 		},
 	}
+	if options.HasCompressedValues {
+		tuneForCompressedValues(pebbleOptions)
+	}
 	scheduler := newCompactionScheduler()
 	pebbleOptions.Experimental.CompactionScheduler = scheduler
 	db, err := pebble.Open(fs.directory, pebbleOptions)
@@ -66,6 +70,20 @@ func openPebble(checkpointDirectory string, options Options) (backend, error) {
 	}
 	scheduler.startCompactions()
 	return &pebbleBackend{fs: fs, db: db, deleted: deletedSpans{}}, nil
+}
+
+// tuneForCompressedValues rewrites new entries less often, and compresses only the two lowest levels, which hold 99% of a
+// large database (journal/alert-cost.md).
+func tuneForCompressedValues(options *pebble.Options) {
+	options.L0CompactionThreshold = 12 // Six sublevels instead of two.
+	for level := range options.Levels {
+		profile := sstable.NoCompression
+		if level >= len(options.Levels)-2 {
+			profile = sstable.SnappyCompression
+		}
+		options.Levels[level].BlockSize = 16 << 10
+		options.Levels[level].Compression = func() *sstable.CompressionProfile { return profile }
+	}
 }
 
 // prepareDirectory makes the scratch directory a copy of the checkpoint. Tables are immutable, so they are linked.

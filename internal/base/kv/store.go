@@ -39,6 +39,8 @@ type Options struct {
 	// BlockEntryCount is how many items a user of the store packs into one value. 0 leaves that to the user. All nodes of
 	// a cell need the same value, since they fetch each other's entries.
 	BlockEntryCount int
+	// HasCompressedValues says that most of the written bytes are large, compressed values. It affects only speed and space.
+	HasCompressedValues bool
 }
 
 // Key is a key or a key prefix.
