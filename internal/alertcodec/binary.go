@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"encoding/json"
 	"slices"
+	"strings"
 	"sync"
 	"time"
 	"unicode/utf8"
@@ -30,6 +31,17 @@ func AppendBinary(buffer []byte, visit func(Coder)) []byte {
 	return buffer
 }
 
+// AppendPlainBinary is AppendBinary that looks for no repetition, and keeps invalid UTF-8. It takes a fifth of the time.
+func AppendPlainBinary(buffer []byte, visit func(Coder)) []byte {
+	w := plainWriters.Get().(*binaryWriter)
+	visit(w)
+	buffer, w.data = append(buffer, w.data...), w.data[:0]
+	plainWriters.Put(w)
+	return buffer
+}
+
+var plainWriters = sync.Pool{New: func() any { return new(binaryWriter) }}
+
 const maxReusedTextCount = 2048
 
 var binaryWriters = sync.Pool{New: func() any {
@@ -38,7 +50,7 @@ var binaryWriters = sync.Pool{New: func() any {
 
 type binaryWriter struct {
 	data []byte
-	// texts has the number of each string so far, from 1.
+	// texts has the number of each string so far, from 1. It and lists are nil in AppendPlainBinary.
 	texts map[string]uint64
 	// lists has the last list of names for each key, and listCount is the number of all that are not empty.
 	lists     map[api.ConditionKey]writtenList
@@ -58,13 +70,15 @@ func (w *binaryWriter) appendText(text string) {
 		w.data = append(w.data, 0)
 		return
 	}
-	if number, found := w.texts[text]; found {
-		w.appendUint(2 * number)
-		return
-	}
-	w.texts[text] = uint64(len(w.texts)) + 1
-	if !utf8.ValidString(text) {
-		text = string([]rune(text)) // As in JSON, each invalid byte becomes U+FFFD.
+	if w.texts != nil {
+		if number, found := w.texts[text]; found {
+			w.appendUint(2 * number)
+			return
+		}
+		w.texts[text] = uint64(len(w.texts)) + 1
+		if !utf8.ValidString(text) {
+			text = string([]rune(text)) // As in JSON, each invalid byte becomes U+FFFD.
+		}
 	}
 	w.appendUint(2*uint64(len(text)) + 1)
 	w.data = append(w.data, text...)
@@ -112,7 +126,7 @@ func (w *binaryWriter) visitNames(_ Field, list *[]string, key api.ConditionKey)
 		return
 	}
 	var base writtenList
-	if w.listCount++; key != "" {
+	if w.listCount++; key != "" && w.lists != nil {
 		base, w.lists[key] = w.lists[key], writtenList{w.listCount, names}
 	}
 	if w.appendUint(base.number); base.number == 0 {
@@ -159,8 +173,8 @@ func (*binaryWriter) hasElement(index, length int) bool { return index < length 
 
 func (*binaryWriter) isReader() bool { return false }
 
-// DecodeBinary reads data into what visit visits. No value aliases data, and each string has its own memory. Equal lists
-// of names can share theirs, so the caller must not modify one.
+// DecodeBinary reads data into what visit visits. No value aliases data. A string keeps up to textChunkBytes in memory.
+// Equal lists of names can share their memory, so the caller must not modify one.
 func DecodeBinary(data []byte, visit func(Coder)) error {
 	r := binaryReaders.Get().(*binaryReader)
 	r.Decoder = *codec.NewDecoder(data)
@@ -179,6 +193,20 @@ type binaryReader struct {
 	codec.Decoder
 	texts []string
 	lists [][]string
+	// chunk holds the latest strings.
+	chunk strings.Builder
+}
+
+// textChunkBytes is about the new strings of one alert of a storm, which then take one allocation instead of 40.
+const textChunkBytes = 1 << 10
+
+func (r *binaryReader) copyText(text []byte) string {
+	if len(text) > r.chunk.Cap()-r.chunk.Len() {
+		r.chunk.Reset()
+		r.chunk.Grow(max(len(text), min(len(text)+r.Len(), textChunkBytes)))
+	}
+	r.chunk.Write(text)
+	return r.chunk.String()[r.chunk.Len()-len(text):]
 }
 
 // readBounded returns a varint of at most maxValue.
@@ -195,7 +223,7 @@ func (r *binaryReader) readText() string {
 	switch code := r.ReadUint(); {
 	case code == 0:
 	case code%2 == 1:
-		text := string(r.ReadFixed(code / 2))
+		text := r.copyText(r.ReadFixed(code / 2))
 		r.texts = append(r.texts, text)
 		return text
 	case code/2 <= uint64(len(r.texts)):

@@ -124,7 +124,7 @@ func VisitAlert(c Coder, alert *api.Alert) {
 	c.VisitText(required("kind"), &alert.Kind)
 	c.VisitFlag(optional("first_snapshot"), &alert.FirstSnapshot)
 	c.VisitText(optional("first_raised_in"), &alert.FirstRaisedIn)
-	visitList(c, required("evidence"), &alert.Evidence, visitEvidence)
+	visitList(c, required("evidence"), &alert.Evidence, VisitEvidence)
 	VisitInteger(c, optional("omitted_evidence_count"), &alert.OmittedEvidenceCount)
 	visitSubjectLists(c, alert.Evidence, &alert.OmittedEvidence, &alert.Tenants)
 	c.endObject()
@@ -132,7 +132,7 @@ func VisitAlert(c Coder, alert *api.Alert) {
 
 // VisitConditions visits the fields that an activation shares with an alert.
 func VisitConditions(c Coder, evidence *[]api.Evidence, omitted *[]api.OmittedEvidence, tenants *[]string) {
-	visitList(c, required("evidence"), evidence, visitEvidence)
+	visitList(c, required("evidence"), evidence, VisitEvidence)
 	visitSubjectLists(c, *evidence, omitted, tenants)
 }
 
@@ -166,7 +166,8 @@ func SkipOmittedTenants(c Coder) Coder { return coderWithoutOmittedTenants{c} }
 // minKeyedTenants is the length from which the tenants of evidence are written as a difference from the previous list.
 const minKeyedTenants = 16
 
-func visitEvidence(c Coder, evidence *api.Evidence) {
+// VisitEvidence visits all fields of evidence.
+func VisitEvidence(c Coder, evidence *api.Evidence) {
 	c.beginObject(elementField, true)
 	c.VisitText(required("rule"), (*string)(&evidence.Rule))
 	visitSubject(c, &evidence.Subject)

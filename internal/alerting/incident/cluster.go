@@ -72,7 +72,7 @@ type Cluster struct {
 	// activeKeys has some of the keys whose members are all active. Thousands of records can follow the key of a rule's
 	// group, and each alert of a storm names it again.
 	activeKeys map[digest]bool
-	// mergedLists has the last long list of tenants that the result which is being applied has added to each record.
+	// mergedLists has the last long list of tenants that the cluster's latest results have added to each record.
 	mergedLists map[*Record][]string
 	// isChanged is set by each step of a result that can affect the cluster's summary in the schedule.
 	isChanged bool
@@ -265,7 +265,7 @@ func (c *Cluster) clone() *Cluster {
 	cloned.Open = cloneRecords(c.Open)
 	cloned.Delayed = cloneRecords(c.Delayed)
 	cloned.byCondition, cloned.byScope = recordIndex{}, recordIndex{}
-	cloned.byOrigin, cloned.activeKeys, cloned.snapshot = nil, nil, nil
+	cloned.byOrigin, cloned.activeKeys, cloned.mergedLists, cloned.snapshot = nil, nil, nil, nil
 	return &cloned
 }
 

@@ -51,9 +51,10 @@ func (r *Record) describe() api.Incident {
 	ranked := r.members.rankMembers()
 	var listed []Member
 	for _, index := range ranked[:min(len(ranked), maxListedSubjects)] {
-		listed = append(listed, r.members.getMember(index))
+		listed = append(listed, r.members.getStoredMember(index))
 		described.Subjects = append(described.Subjects, listed[len(listed)-1].IncidentSubject)
 	}
+	listed[0] = r.members.getMember(ranked[0]) // The description has the details of no other member.
 	described.Summary = r.formatSummary(listed[0].Summary)
 	described.Description = strings.Join(r.listDescriptionLines(listed, cmp.Or(described.ActiveCount, len(ranked))), "\n")
 	return described

@@ -65,7 +65,7 @@ func (m *memberSlot) setActive(isActive bool, at time.Time) {
 	m.setEndedAt(at)
 }
 
-// memberList holds the members of a record in two arrays that the garbage collector does not scan.
+// memberList holds the members of a record in arrays that the garbage collector does not scan.
 type memberList struct {
 	slots []memberSlot
 	// text is only appended to or replaced, so that a frozen copy can share it.
@@ -73,6 +73,8 @@ type memberList struct {
 	// obsoleteBytes counts the bytes of text that no slot locates.
 	obsoleteBytes int
 	index         *memberIndex
+	// detailSources has an element for each of the first slots, up to the last that has needed one.
+	detailSources []detailSource
 }
 
 // memberIndex chains the first count slots of a list by their digests. It stays valid until a slot is removed or
@@ -169,6 +171,15 @@ func (l *memberList) getSubject(index int) api.IncidentSubject {
 
 // getMember returns strings that keep only this member's text in memory.
 func (l *memberList) getMember(index int) Member {
+	member := l.getStoredMember(index)
+	if source := l.getDetailSource(index); source != nil {
+		member.Details = source.listDetails()
+	}
+	return member
+}
+
+// getStoredMember is getMember, except that Details can be missing.
+func (l *memberList) getStoredMember(index int) Member {
 	slot, text := &l.slots[index], slices.Clone(l.getText(index))
 	member := Member{SubjectCount: int(slot.subjectCount), EndedAt: slot.getEndedAt(), IsUntracked: slot.isUntracked}
 	member.IncidentSubject = l.readSubject(index, &text)
@@ -191,6 +202,9 @@ func (l *memberList) hasIdentity(index int, member *Member) bool {
 
 // setMember appends member if index is len(l.slots). Otherwise member must have the identity and the condition of that slot.
 func (l *memberList) setMember(index int, member *Member, hasDetails bool) {
+	if l.setDetailSource(index, member, hasDetails && index < len(l.slots)) {
+		hasDetails = false
+	}
 	if index == len(l.slots) {
 		memberScope := member.getScope()
 		l.slots = append(l.slots, memberSlot{condition: hashCondition(member.Condition), scope: memberScope.hash()})
@@ -210,15 +224,19 @@ func (l *memberList) setMember(index int, member *Member, hasDetails bool) {
 	l.text = append(l.text, encoded...)
 	slot.subjectCount, slot.isActive, slot.isUntracked = int32(member.SubjectCount), member.Active, member.IsUntracked
 	slot.setEndedAt(member.EndedAt)
-	l.compactText()
+	l.compactText(true)
 }
 
 // compactText copies the text in use once that is less than half of l.text.
-func (l *memberList) compactText() {
+func (l *memberList) compactText(isGrowing bool) {
 	if 2*l.obsoleteBytes <= len(l.text) {
 		return
 	}
-	compacted := make([]byte, 0, len(l.text)-l.obsoleteBytes)
+	capacity := len(l.text) - l.obsoleteBytes
+	if isGrowing {
+		capacity = len(l.text) // It then lasts until about the next compaction.
+	}
+	compacted := make([]byte, 0, capacity)
 	for index := range l.slots {
 		text := l.getText(index)
 		l.slots[index].start = uint32(len(compacted))
@@ -229,15 +247,18 @@ func (l *memberList) compactText() {
 
 func (l *memberList) removeSlots(isRemoved func(*memberSlot) bool) {
 	var kept []memberSlot // A new array frees the former one.
+	var keptSources []detailSource
 	for index := range l.slots {
 		if slot := &l.slots[index]; isRemoved(slot) {
 			l.obsoleteBytes += int(slot.length)
 		} else {
-			kept = append(kept, *slot)
+			if kept = append(kept, *slot); index < len(l.detailSources) {
+				keptSources = append(keptSources, l.detailSources[index])
+			}
 		}
 	}
-	l.slots, l.index = kept, nil
-	l.compactText()
+	l.slots, l.detailSources, l.index = kept, keptSources, nil
+	l.compactText(false)
 }
 
 func (l *memberList) countSlots(isCounted func(*memberSlot) bool) (count int) {
@@ -324,5 +345,9 @@ func (l *memberList) visitSlots(key digest, isScope bool, yield func(int, *membe
 
 // clone returns a list that later changes of l do not affect.
 func (l *memberList) clone() memberList {
-	return memberList{slots: slices.Clone(l.slots), text: slices.Clip(l.text), obsoleteBytes: l.obsoleteBytes}
+	cloned := memberList{slots: slices.Clone(l.slots), text: slices.Clip(l.text), obsoleteBytes: l.obsoleteBytes}
+	for _, source := range l.detailSources {
+		cloned.detailSources = append(cloned.detailSources, slices.Clone(source))
+	}
+	return cloned
 }

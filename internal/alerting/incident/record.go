@@ -132,7 +132,7 @@ func (r *Record) packMembers(names nameTable) {
 }
 
 func (r *Record) internNames(names nameTable) {
-	r.Cluster, r.Actor = names.internName(r.Cluster), names.internName(r.Actor)
+	r.Cluster, r.Actor, r.Cause = names.internName(r.Cluster), names.internName(r.Actor), names.internName(r.Cause)
 	r.Rule, r.Severity = api.Rule(names.internName(string(r.Rule))), api.Severity(names.internName(string(r.Severity)))
 	r.Tenants, r.Nodes = names.internNames(r.Tenants), names.internNames(r.Nodes)
 	isSameAlert := r.FirstAlertID == r.LastAlertID
@@ -161,10 +161,10 @@ func (r *Record) hasMemberRule(matches func(api.Rule) bool) bool {
 	return slices.ContainsFunc(r.Members, func(member Member) bool { return matches(member.Rule) })
 }
 
-// hasMember reports whether matches holds for a member.
+// hasMember reports whether matches holds for a member, whose Details it must not read.
 func (r *Record) hasMember(matches func(Member) bool) bool {
 	for index := range r.members.slots {
-		if matches(r.members.getMember(index)) {
+		if matches(r.members.getStoredMember(index)) {
 			return true
 		}
 	}

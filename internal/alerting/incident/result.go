@@ -37,7 +37,10 @@ func (t *Tracker) ApplyResult(result *cluster.Result, at time.Time) {
 		for index := range result.Outcome.Epochs {
 			s.applyEpoch(tracked, &result.Outcome.Epochs[index])
 		}
-		if tracked.mergedLists = nil; tracked.isChanged {
+		if len(tracked.mergedLists) > maxKeptMergedLists || !result.HasAlerts() {
+			tracked.mergedLists = nil
+		}
+		if tracked.isChanged {
 			name, _ := action.SplitEpoch(result.Name)
 			s.prepareChange(name)
 		}

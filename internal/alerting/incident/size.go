@@ -47,7 +47,7 @@ func (r *Record) measureBytes() int64 {
 	if r.Membership != nil {
 		return r.size.byteCount + int64(groupClusterBytes*len(r.Membership.Clusters))
 	}
-	return r.size.byteCount + int64(memberBytes*len(r.members.slots)+cap(r.members.text))
+	return r.size.byteCount + int64(memberBytes*len(r.members.slots)+cap(r.members.text)+r.members.measureDetailSources())
 }
 
 func measureRecords(records []*Record) (byteCount int64) {

@@ -10,6 +10,8 @@ const (
 	maxTenants = 10_000
 	// minIndexedTenants is the number of tenants from which a record that a cluster holds keeps a set of them.
 	minIndexedTenants = 64
+	// maxKeptMergedLists bounds Cluster.mergedLists between two results of a storm.
+	maxKeptMergedLists = 4
 	// maxInternedNames bounds a nameTable.
 	maxInternedNames = 1 << 16
 )
