@@ -67,9 +67,19 @@ func (t *Tracker) updateClusters(update func(*State)) {
 	update(t.state)
 	t.state.trimResolved()
 	t.state.schedule.recordTime(t.state.Time)
-	if t.state.LastEvent != lastEvent || t.state.LastAlertSeq != lastAlertSeq {
+	if t.state.LastEvent != lastEvent || t.state.LastAlertSeq != lastAlertSeq && t.state.hasAlertCursor() {
 		t.listener()
 	}
+}
+
+// hasAlertCursor reports whether some endpoint gets each alert.
+func (s *State) hasAlertCursor() bool {
+	for _, cursor := range s.Cursors {
+		if cursor.CountsAlerts {
+			return true
+		}
+	}
+	return false
 }
 
 // Find returns the open or retained incident id.

@@ -15,13 +15,16 @@ import (
 // oldest retained alert. Any other cursor that an expired alert follows is ErrExpired, so no follower misses one.
 // A query for one cluster, or with SkipExpired, also gets the alerts that only the copies of a cluster retain.
 func (s *Store) ScanAlerts(query api.AlertQuery, visit func(seq uint64, line []byte) error) (uint64, error) {
-	view, err := s.copyFeed()
-	if err != nil {
-		return query.After, err
+	view := s.view.Load()
+	if view.isClosed {
+		return query.After, ErrClosed
 	}
-	scan := alertScan{store: s, query: query, reader: lineReader{feed: &view}, visit: visit}
+	scan := alertScan{store: s, query: query, reader: lineReader{feed: &view.feed}, visit: visit}
 	scan.clusterName, _ = action.SplitEpoch(query.Cluster)
-	expiredSeq := min(view.ExpiredSeq, s.getExpiredSeq(scan.clusterName))
+	expiredSeq := view.ExpiredSeq
+	if query.After < expiredSeq {
+		expiredSeq = min(expiredSeq, s.getExpiredSeq(scan.clusterName))
+	}
 	if scan.clusterName == "" && query.After < expiredSeq {
 		copiedAfter := s.findFirstCopiedSeq(query.After, expiredSeq)
 		if query.SkipExpired {
@@ -34,7 +37,8 @@ func (s *Store) ScanAlerts(query api.AlertQuery, visit func(seq uint64, line []b
 	if query.After == 0 || query.SkipExpired {
 		scan.query.After = max(query.After, expiredSeq)
 	}
-	if err = checkCursor(scan.query.After, expiredSeq); err == nil && query.Newest > 0 {
+	err := checkCursor(scan.query.After, expiredSeq)
+	if err == nil && query.Newest > 0 {
 		err = scan.seekNewest()
 	}
 	if err == nil {

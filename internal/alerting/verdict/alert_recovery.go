@@ -99,7 +99,6 @@ func (s *Store) applyRecovery(part *transferPart) error {
 			return err
 		}
 		s.state.RecoveryCounts = cloneWithEntry(s.state.RecoveryCounts, part.Name, count+1)
-		s.signalAlerts()
 		return s.appendEntries(entries)
 	})
 }

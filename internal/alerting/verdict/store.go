@@ -13,6 +13,7 @@ import (
 	"maps"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -74,13 +75,15 @@ type Store struct {
 	// unwrittenBlocks has the newest full blocks of the feed, oldest first.
 	unwrittenBlocks []*unwrittenBlock
 
+	// view is replaced under mutex.
+	view atomic.Pointer[feedView]
+
 	// mutex guards the fields up to summaryMutex. A query holds it only to copy a cluster or the feed.
 	mutex sync.RWMutex
 	state state
 	// epochs has the values of state.Clusters by the name without the epoch suffix.
-	epochs      map[string][]*epoch
-	alertSignal chan struct{}
-	isClosed    bool
+	epochs   map[string][]*epoch
+	isClosed bool
 	// damage is the error of a query that found a block missing.
 	damage error
 
@@ -103,7 +106,7 @@ func Open(checkpointDirectory string, options Options) (_ *Store, err error) {
 	options.Storage.HasCompressedValues = true
 	s := &Store{
 		options: options, state: state{Clusters: map[string]*epoch{}, Copies: map[string]alertCopies{}},
-		alertSignal: make(chan struct{}), summaries: map[string]ClusterState{}, epochs: map[string][]*epoch{},
+		summaries: map[string]ClusterState{}, epochs: map[string][]*epoch{},
 	}
 	s.store, err = kv.Open(checkpointDirectory, options.Storage, checkpointFormat, func(_ *kv.Store, reader codec.StreamReader) error {
 		return reader.ReadJSON(&s.state)
@@ -112,6 +115,7 @@ func Open(checkpointDirectory string, options Options) (_ *Store, err error) {
 		return nil, fmt.Errorf("open verdict store: %w", err)
 	}
 	s.state.Feed.attach(s.store)
+	s.view.Store(&feedView{feed: s.state.Feed, signal: make(chan struct{})})
 	for _, c := range s.state.Clusters {
 		s.addEpoch(c)
 	}
@@ -145,7 +149,7 @@ func (s *Store) Close() error {
 func (s *Store) refuseQueries() {
 	if !s.isClosed {
 		s.isClosed = true
-		close(s.alertSignal)
+		s.closeFeed()
 	}
 }
 
@@ -179,6 +183,7 @@ func (s *Store) update(change func() error) error {
 		s.refuseQueries()
 		return err
 	}
+	s.publishFeed()
 	s.publishUsage()
 	return nil
 }
@@ -198,7 +203,6 @@ func (s *Store) Apply(result *cluster.Result, committedAt time.Time) (alerts []a
 // disputed window has already. The caller must not modify result afterwards. CheckFetched must have accepted it.
 func (s *Store) Append(result *cluster.Result, committedAt time.Time) error {
 	err := s.update(func() error {
-		previousSeq := s.state.Feed.LastSeq
 		change := result.Outcome.Lifecycle
 		if change != nil && change.Kind == cluster.Delete {
 			if err := s.deleteEpochs(result.Name); err != nil {
@@ -217,9 +221,6 @@ func (s *Store) Append(result *cluster.Result, committedAt time.Time) error {
 				return err
 			}
 		}
-		if s.state.Feed.LastSeq > previousSeq {
-			s.signalAlerts()
-		}
 		if err := s.enforceRetention(committedAt); err != nil {
 			return err
 		}
@@ -232,12 +233,6 @@ func (s *Store) Append(result *cluster.Result, committedAt time.Time) error {
 		return fmt.Errorf("store the result of cluster %s up to step %d: %w", result.Name, result.To.Step, err)
 	}
 	return nil
-}
-
-// signalAlerts requires mutex.
-func (s *Store) signalAlerts() {
-	close(s.alertSignal)
-	s.alertSignal = make(chan struct{})
 }
 
 func (s *Store) applyOutcome(outcome *cluster.EpochOutcome, committedAt time.Time) error {
@@ -266,6 +261,9 @@ func (s *Store) applyOutcome(outcome *cluster.EpochOutcome, committedAt time.Tim
 	}
 	if err := s.appendEntries(entries); err != nil {
 		return err
+	}
+	if len(entries) > 0 {
+		s.publishFeed() // Whoever sees the summary finds its alerts.
 	}
 	s.publishSummary(c)
 	return nil
@@ -391,7 +389,7 @@ func (s *Store) copyEpoch(name string) (*epoch, error) {
 	return &epoch{}, nil
 }
 
-// copyFeed returns a copy for a query.
+// copyFeed returns a copy for a query. Unlike view, it has the effect of each deletion that has begun.
 func (s *Store) copyFeed() (feed, error) {
 	s.mutex.RLock()
 	defer s.mutex.RUnlock()
@@ -399,11 +397,4 @@ func (s *Store) copyFeed() (feed, error) {
 		return feed{}, ErrClosed
 	}
 	return s.state.Feed, nil
-}
-
-// WatchAlerts returns the newest seq, and a channel that is closed at the next alert or at Close.
-func (s *Store) WatchAlerts() (uint64, <-chan struct{}) {
-	s.mutex.RLock()
-	defer s.mutex.RUnlock()
-	return s.state.Feed.LastSeq, s.alertSignal
 }
