@@ -6,7 +6,7 @@ import "time"
 const (
 	// IncidentCellUnreachable is about another cell of the fleet that does not answer.
 	IncidentCellUnreachable Rule = "cell-unreachable"
-	// IncidentArchiveBehind is about a cell whose archive lacks its recent logs or checkpoints.
+	// IncidentArchiveBehind is about a cell whose archive lacks its recent logs, checkpoints or index.
 	IncidentArchiveBehind Rule = "archive-behind"
 	// IncidentClusterUnchecked is about a cluster that stays unchecked.
 	IncidentClusterUnchecked Rule = "cluster-unchecked"

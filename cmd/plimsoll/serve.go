@@ -124,7 +124,7 @@ func runNode(signalContext context.Context, flags *serveFlags, endpoint *apiEndp
 
 	member.WaitForLoggedVersions(ctx)
 	go served.Mover.Run(ctx, logger)
-	go fleet.RunTasks(ctx, logger, append(served.Archiver.ListTasks(), served.Archiver.NewIndexTask(flags.indexPeriod, logger)))
+	go fleet.RunTasks(ctx, logger, append(served.Archiver.ListTasks(), served.Archiver.NewIndexTask(flags.indexPeriod, logger), served.Archiver.NewIndexLagTask(flags.indexPeriod)))
 	onStart(served)
 	err = endpoint.Serve(ctx, served, registry)
 	deliveryContext, finishDelivery := context.WithTimeout(context.Background(), deliveryDrainTimeout)

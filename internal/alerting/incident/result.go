@@ -295,7 +295,8 @@ func (s *State) reportProblem(reported problem) {
 			return false
 		}
 		condition := open.members.getSubject(0).Condition
-		return condition == reported.condition || condition != "" && reported.condition != "" && reported.qualifier == "" && !isUnevaluatedCondition(condition)
+		isQualified := isUnevaluatedCondition(condition) || condition == archiveIndexCondition
+		return condition == reported.condition || condition != "" && reported.condition != "" && reported.qualifier == "" && !isQualified
 	}
 	if open := tracked.findOpen(isSameKind); open != nil {
 		s.joinIncident(tracked, open, added)

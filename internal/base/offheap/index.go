@@ -69,6 +69,17 @@ func (x *Index[V]) FindFirst(hash Hash) (value V, found bool) {
 	return value, false
 }
 
+// ListValues returns all values, in an order that differs between processes.
+func (x *Index[V]) ListValues() []V {
+	values := make([]V, 0, x.Len())
+	for _, slot := range x.slots.Elements() {
+		if slot.hash != 0 {
+			values = append(values, slot.value)
+		}
+	}
+	return values
+}
+
 // GetProbeStart returns the address that Lookup reads first, without reading it.
 func (x *Index[V]) GetProbeStart(hash Hash) uintptr {
 	return uintptr(unsafe.Pointer(x.slots.first)) + uintptr(getStart(hash, x.slots.Len()))*unsafe.Sizeof(indexSlot[V]{})

@@ -13,6 +13,7 @@ import (
 
 // periodSink takes the rows of all clusters.
 type periodSink struct {
+	// mutex guards summary.
 	mutex      sync.Mutex
 	summary    *intervals.Summary
 	intervals  tableWriter[intervals.Interval]
@@ -20,17 +21,13 @@ type periodSink struct {
 }
 
 func (s *periodSink) AddInterval(row *intervals.Interval) {
+	s.intervals.addRow(row)
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.summary.AddInterval(row)
-	s.intervals.addRow(row)
 }
 
-func (s *periodSink) AddViolation(row *intervals.Violation) {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	s.violations.addRow(row)
-}
+func (s *periodSink) AddViolation(row *intervals.Violation) { s.violations.addRow(row) }
 
 // periodOutput stores the files of one index.
 type periodOutput struct {

@@ -7,7 +7,9 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"maps"
 	"slices"
+	"sync"
 
 	"github.com/parquet-go/parquet-go"
 
@@ -15,7 +17,7 @@ import (
 )
 
 const (
-	// maxFileRowCount bounds the rows that a writer holds, to about 30 MB.
+	// maxFileRowCount bounds the rows that each goroutine of a writer holds, to about 30 MB.
 	maxFileRowCount = 128 << 10
 	// The rows of a file are sorted by tenant, so a query for one tenant decodes only few of its row groups.
 	intervalGroupRowCount = 16 << 10
@@ -23,61 +25,82 @@ const (
 	readBatchRowCount     = 512
 )
 
-// tableWriter splits rows into Parquet files. The first column of Row is its tenant.
+// tableWriter splits rows into Parquet files. The first column of Row is its tenant. Calls of addRow may be concurrent, and
+// each encodes the file that it fills while the others go on.
 type tableWriter[Row any] struct {
 	getTenant     func(*Row) string
 	groupRowCount int64
 	put           func(data []byte) (key string, err error)
-	rows          []Row
-	keys          []string
+
+	mutex sync.Mutex
+	rows  []Row
+	// spareBuffers has empty slices for rows.
+	spareBuffers [][]Row
+	keys         []string
 	// err is the first failure, after which rows are dropped.
 	err error
 }
 
 func (w *tableWriter[Row]) addRow(row *Row) {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
 	if w.rows = append(w.rows, *row); len(w.rows) == maxFileRowCount {
 		w.flushRows()
 	}
 }
 
+// flushRows releases w.mutex, which its caller holds, while it writes.
 func (w *tableWriter[Row]) flushRows() {
-	if len(w.rows) > 0 && w.err == nil {
-		w.err = w.writeFile()
+	rows := w.rows
+	if len(rows) == 0 || w.err != nil {
+		w.rows = rows[:0]
+		return
 	}
-	w.rows = w.rows[:0]
+	if w.rows = nil; len(w.spareBuffers) > 0 {
+		w.rows, w.spareBuffers = w.spareBuffers[0], w.spareBuffers[1:]
+	}
+	key, err := func() (string, error) {
+		w.mutex.Unlock()
+		defer w.mutex.Lock()
+		defer clear(rows)
+		return w.writeFile(rows)
+	}()
+	w.keys, w.err, w.spareBuffers = append(w.keys, key), cmp.Or(w.err, err), append(w.spareBuffers, rows[:0])
 }
 
-func (w *tableWriter[Row]) writeFile() error {
+func (w *tableWriter[Row]) writeFile(rows []Row) (key string, err error) {
 	// Within a tenant the rows keep their order, in which those of one holder are adjacent and compress well.
-	order := make([]int32, len(w.rows))
-	for index := range order {
-		order[index] = int32(index)
+	indexesByTenant := map[string][]int32{}
+	for index := range rows {
+		tenant := w.getTenant(&rows[index])
+		indexesByTenant[tenant] = append(indexesByTenant[tenant], int32(index))
 	}
-	slices.SortFunc(order, func(a, b int32) int {
-		return cmp.Or(cmp.Compare(w.getTenant(&w.rows[a]), w.getTenant(&w.rows[b])), cmp.Compare(a, b))
-	})
+	order := make([]int32, 0, len(rows))
+	for _, tenant := range slices.Sorted(maps.Keys(indexesByTenant)) {
+		order = append(order, indexesByTenant[tenant]...)
+	}
 	var data bytes.Buffer
 	writer := parquet.NewGenericWriter[Row](&data, parquet.Compression(&parquet.Zstd), parquet.MaxRowsPerRowGroup(w.groupRowCount))
 	batch := make([]Row, 0, readBatchRowCount)
 	for indexes := range slices.Chunk(order, readBatchRowCount) {
 		batch = batch[:0]
 		for _, index := range indexes {
-			batch = append(batch, w.rows[index])
+			batch = append(batch, rows[index])
 		}
 		if _, err := writer.Write(batch); err != nil {
-			return err
+			return "", err
 		}
 	}
 	if err := writer.Close(); err != nil {
-		return err
+		return "", err
 	}
-	key, err := w.put(data.Bytes())
-	w.keys = append(w.keys, key)
-	return err
+	return w.put(data.Bytes())
 }
 
-// finish returns the sorted keys of all files.
+// finish returns the sorted keys of all files. Every call of addRow must have returned.
 func (w *tableWriter[Row]) finish() ([]string, error) {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
 	w.flushRows()
 	slices.Sort(w.keys)
 	return w.keys, w.err

@@ -27,7 +27,7 @@ type Writer struct {
 	Period time.Duration
 	// PassCount, at least 1, is the number of replays among which the clusters are divided, to bound the memory.
 	PassCount int
-	// CheckTurn precedes each change of the store. It fails if another writer may have taken over.
+	// CheckTurn precedes each change of the store. It fails if another writer may have taken over. Calls can be concurrent.
 	CheckTurn func(context.Context) error
 	// WritesOutdated is set until feature.ArchiveIndexRevision2 is active.
 	WritesOutdated bool

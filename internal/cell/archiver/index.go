@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"log/slog"
 	"os"
+	"runtime"
 	"slices"
 	"time"
 
@@ -23,7 +24,7 @@ const replayBytesPerLedgerByte = 4
 var errIndexTurnEnded = errors.New("another node has taken over the index")
 
 // NewIndexTask returns the task that writes the index of the archive in periods of the length period, or does nothing if
-// that is 0. It replays the archive on one goroutine and the host's disk, so a simulation does not run it.
+// that is 0. It replays the archive on half of the cores and the host's disk, so a simulation does not run it.
 func (a *Archiver) NewIndexTask(period time.Duration, logger *slog.Logger) fleet.Task {
 	// The store is not asked again before the archive has reached dueTime, unless the clock steps back.
 	var dueTime, previousTime time.Time
@@ -133,7 +134,7 @@ func (a *Archiver) runIndexWriter(ctx context.Context, target destination, logge
 		return err
 	}
 	writer := archiveindex.Writer{
-		Source: node.ArchiveReplay{WorkerCount: 1, ScratchDirectory: directory, ArchiveSource: node.ArchiveSource{
+		Source: node.ArchiveReplay{WorkerCount: max(runtime.GOMAXPROCS(0)/2, 1), ScratchDirectory: directory, ArchiveSource: node.ArchiveSource{
 			Store: target.store, Timelines: lineage[:slices.Index(lineage, target.timeline)+1],
 			Warn: func(err error) { logger.Warn("the index of the archive has passed over an object", "error", err) },
 		}},

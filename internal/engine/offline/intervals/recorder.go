@@ -3,7 +3,6 @@ package intervals
 import (
 	"slices"
 	"time"
-	"unique"
 
 	"github.com/to-harbor/plimsoll/api"
 	"github.com/to-harbor/plimsoll/internal/engine/cluster"
@@ -14,19 +13,6 @@ import (
 type Sink interface {
 	AddInterval(*Interval)
 	AddViolation(*Violation)
-}
-
-type holderOwner struct{ namespace, tenant string }
-
-// trackedHolder is a holder whose charges have been constant since a time in Unix microseconds.
-type trackedHolder struct {
-	owner unique.Handle[holderOwner]
-	// id does not alias an action, unlike the key of a lookup.
-	id, name string
-	charges  []charge
-	since    int64
-	// scanNumber is that of the last scan of all holders that has found it.
-	scanNumber int
 }
 
 // Recorder observes the replay of one cluster, which must start at or before the Since of its query and reach its Until.
@@ -42,8 +28,7 @@ type Recorder struct {
 	ledger       *ledger.Ledger
 	ledgerEpoch  string
 	defaultUnits string
-	holders      map[ledger.HolderID]trackedHolder
-	scanNumber   int
+	holders      *holderTable
 	// configure is that of the last element of history.RuleSettings, or nil if those have to be read again.
 	configure *cluster.Configure
 	// evaluatedBefore is progress.evaluatedAt before the current input.
@@ -52,13 +37,12 @@ type Recorder struct {
 	hasHadCluster bool
 
 	changes changeSet
-	charges []charge
-	row     Interval
 }
 
 // NewRecorder returns the observer of the cluster name, which has no epoch suffix. If sink is nil, its summary takes the rows.
 func NewRecorder(name string, query Query, sink Sink) *Recorder {
-	r := &Recorder{name: name, summary: NewSummary(query), sink: sink, holders: map[ledger.HolderID]trackedHolder{}}
+	r := &Recorder{name: name, summary: NewSummary(query), sink: sink}
+	r.holders = newHolderTable(r.endInterval)
 	if sink == nil {
 		r.sink = r.summary
 	}
@@ -105,80 +89,33 @@ func (r *Recorder) scanHolders(epoch string, current *ledger.Ledger) {
 		return
 	}
 	r.defaultUnits = current.DescribeDefaultUnits()
-	r.scanNumber++
+	r.holders.startScan()
 	for holding := range current.IterateHolders(r.getFilter()) {
 		r.updateHolder(holding)
 	}
-	r.endUnscannedHolders()
-}
-
-func (r *Recorder) endUnscannedHolders() {
-	for id, tracked := range r.holders {
-		if tracked.scanNumber != r.scanNumber {
-			r.endHolder(id)
-		}
-	}
+	r.holders.endUnscannedHolders()
 }
 
 func (r *Recorder) stopCounting() {
 	if r.ledger == nil {
 		return
 	}
-	r.scanNumber++
-	r.endUnscannedHolders()
+	r.holders.startScan()
+	r.holders.endUnscannedHolders()
 	r.ledger, r.history.Observed[len(r.history.Observed)-1].Until = nil, r.now
 }
 
 // updateHolder starts new intervals for holding, unless it has the same charges as before.
 func (r *Recorder) updateHolder(holding *api.Holding) {
-	id := ledger.GetHolderID(holding)
-	r.charges = appendCharges(r.charges[:0], holding)
-	owner := unique.Make(holderOwner{holding.Namespace, holding.Tenant})
-	tracked, isTracked := r.holders[id]
-	if !isTracked || tracked.owner != owner || tracked.name != holding.Name || !haveSameCharges(tracked.charges, r.charges) {
-		r.endHolder(id)
-		tracked = trackedHolder{owner: owner, id: id.ID, name: holding.Name, charges: slices.Clone(r.charges), since: r.now.UnixMicro()}
-	}
-	tracked.scanNumber = r.scanNumber
-	r.holders[id] = tracked
+	r.holders.updateHolder(holding, r.now.UnixMicro())
 }
 
-// haveSameCharges compares two multisets.
-func haveSameCharges(a, b []charge) bool {
-	if len(a) != len(b) {
-		return false
-	}
-	surplus := map[charge]int{}
-	for index := range a {
-		surplus[a[index]]++
-		surplus[b[index]]--
-	}
-	return !slices.ContainsFunc(a, func(counted charge) bool { return surplus[counted] != 0 })
-}
-
-// endHolder passes the sink the intervals of the holder id up to now, if it is tracked.
-func (r *Recorder) endHolder(id ledger.HolderID) {
-	tracked, isTracked := r.holders[id]
-	if !isTracked {
-		return
-	}
-	delete(r.holders, id)
-	owner, query := tracked.owner.Value(), &r.summary.query
-	r.row = Interval{
-		Tenant: owner.tenant, Cluster: r.name, Namespace: owner.namespace, Name: tracked.name, Pod: tracked.id,
-		StartTime: max(tracked.since, query.Since.UnixMicro()), EndTime: min(r.now.UnixMicro(), query.Until.UnixMicro()),
-	}
-	if r.row.StartTime >= r.row.EndTime {
-		return
-	}
-	if id.IsClaim {
-		r.row.Pod, r.row.Claim = "", tracked.id
-	}
-	for _, held := range tracked.charges {
-		location, resource := held.location.Value(), held.resource.Value()
-		r.row.Node, r.row.Pool, r.row.Device = location.node, location.pool, location.device
-		r.row.Kind, r.row.Resource, r.row.Unit, r.row.Amount = string(resource.kind), resource.name, resource.unit, held.amount
-		r.sink.AddInterval(&r.row)
+// endInterval passes the sink the part of row that is within the query, and before now.
+func (r *Recorder) endInterval(row *Interval) {
+	query := &r.summary.query
+	row.Cluster, row.StartTime, row.EndTime = r.name, max(row.StartTime, query.Since.UnixMicro()), min(r.now.UnixMicro(), query.Until.UnixMicro())
+	if row.StartTime < row.EndTime {
+		r.sink.AddInterval(row)
 	}
 }
 
@@ -210,7 +147,7 @@ func (r *Recorder) ApplyWork(work *cluster.Work, target *ledger.Ledger) (ledger.
 		if holding := target.FindHolder(id, r.getFilter()); holding != nil {
 			r.updateHolder(holding)
 		} else {
-			r.endHolder(id)
+			r.holders.endHolder(id)
 		}
 	}
 	for _, node := range r.changes.nodes {
@@ -224,7 +161,7 @@ func (r *Recorder) ApplyWork(work *cluster.Work, target *ledger.Ledger) (ledger.
 
 // updateInventoryHolders reads the holders of an inventory whose units or costs may have changed.
 func (r *Recorder) updateInventoryHolders(filter api.HolderFilter) {
-	if filter.Tenant = r.summary.query.Tenant; len(r.holders) == 0 {
+	if filter.Tenant = r.summary.query.Tenant; r.holders.isEmpty() {
 		return
 	}
 	for holding := range r.ledger.IterateHolders(filter) {
@@ -277,6 +214,7 @@ func (r *Recorder) Finish(final *cluster.Cluster) error {
 	err := r.readState(final, query.Until)
 	r.advanceClock(query.Until)
 	r.stopCounting()
+	r.holders.close()
 	r.holders, r.history.End = nil, r.getChainEnd()
 	r.history.Gaps = slices.DeleteFunc(r.gaps, func(gap api.HistoryGap) bool { return !gap.Until.IsZero() && gap.Until.Before(query.Since) })
 	r.history.Contacts = slices.DeleteFunc(r.history.Contacts, func(contact Period) bool { return contact.Until.Before(query.Since) })

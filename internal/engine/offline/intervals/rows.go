@@ -4,7 +4,6 @@ import (
 	"slices"
 	"strings"
 	"time"
-	"unique"
 
 	"github.com/to-harbor/plimsoll/action"
 	"github.com/to-harbor/plimsoll/api"
@@ -93,17 +92,16 @@ type chargeResource struct {
 	name, unit string
 }
 
-// charge is the part of an Interval that differs within a holder. A replay has one for each charge of the ledger, so its
-// names are interned.
+// charge is the part of an Interval that differs within a holder.
 type charge struct {
-	location unique.Handle[chargeLocation]
-	resource unique.Handle[chargeResource]
+	location chargeLocation
+	resource chargeResource
 	amount   float64
 }
 
 // appendCharges appends at least one charge, in no order.
 func appendCharges(charges []charge, holding *api.Holding) []charge {
-	var location unique.Handle[chargeLocation]
+	var location chargeLocation
 	add := func(kind api.UsageKind, name string, value int64, statedUnit string) {
 		resource := chargeResource{kind, name, action.UnitCount}
 		if holding.UnitsUnknown {
@@ -111,7 +109,7 @@ func appendCharges(charges []charge, holding *api.Holding) []charge {
 		} else if statedUnit == action.UnitBytes || statedUnit == action.UnitMilliBytes {
 			resource.unit = action.UnitBytes
 		}
-		charges = append(charges, charge{location, unique.Make(resource), float64(value) / float64(amount.GetDivisor(statedUnit))})
+		charges = append(charges, charge{location, resource, float64(value) / float64(amount.GetDivisor(statedUnit))})
 	}
 	addAll := func(kind api.UsageKind, amounts map[string]int64, units map[string]string) {
 		for name, value := range amounts {
@@ -119,13 +117,13 @@ func appendCharges(charges []charge, holding *api.Holding) []charge {
 		}
 	}
 	if holding.Claim == "" {
-		location = unique.Make(chargeLocation{node: holding.Node})
+		location = chargeLocation{node: holding.Node}
 		if addAll(api.UsageRequest, holding.Requests, holding.Units); len(holding.Requests) == 0 {
 			add(api.UsageRequest, "", 0, "")
 		}
 	}
 	for _, held := range holding.Devices {
-		location = unique.Make(chargeLocation{held.Node, held.Pool, held.Device})
+		location = chargeLocation{held.Node, held.Pool, held.Device}
 		switch held.Hold {
 		case api.HoldExclusive:
 			add(api.UsageDevice, string(held.Hold), 1, "")
