@@ -8,6 +8,8 @@ import (
 	"io"
 	"maps"
 	"slices"
+	"strings"
+	"sync"
 
 	"github.com/klauspost/compress/zstd"
 
@@ -31,10 +33,36 @@ func (s *State) encodeClusters(names []string, getCluster func(name string) *Clu
 	shared.Clusters = map[string]*Cluster{}
 	_, _ = compressor.Write(encodeJSON(&shared))
 	for _, name := range names {
-		_, _ = compressor.Write(encodeJSON(map[string]map[string]*Cluster{"clusters": {name: getCluster(name).newDocument()}}))
+		writeCluster(compressor, name, getCluster(name))
 	}
 	_ = compressor.Close()
 	return snapshot.Bytes()
+}
+
+// writeCluster writes the document of one cluster to output, which cannot fail. It encodes one record at a time, because
+// encoding/json keeps its largest buffers for as long as the process encodes anything.
+func writeCluster(output io.Writer, name string, tracked *Cluster) {
+	rest := *tracked
+	rest.Open, rest.Delayed = nil, nil
+	_, _ = fmt.Fprintf(output, `{"clusters":{%s:{`, encodeJSON(name))
+	separator := ""
+	writeRecords := func(key string, records []*Record) {
+		prefix := separator + `"` + key + `":[`
+		for _, record := range records {
+			document := *record
+			document.unpackMembers()
+			_, _ = io.WriteString(output, prefix)
+			_, _ = output.Write(encodeJSON(&document))
+			prefix, separator = ",", "],"
+		}
+	}
+	writeRecords("open", tracked.Open)
+	writeRecords("delayed", tracked.Delayed)
+	fields := encodeJSON(&rest)[len("{"):]
+	if len(fields) == len("}") {
+		separator = strings.TrimSuffix(separator, ",")
+	}
+	_, _ = fmt.Fprintf(output, "%s%s}}", separator, fields)
 }
 
 // decode merges the documents of snapshot into s.
@@ -81,14 +109,16 @@ func (t *Tracker) Freeze() (encode func() []byte) {
 	frozen.Resolved = cloneRecords(frozen.Resolved)
 	frozen.Removals = slices.Clone(frozen.Removals)
 	frozen.Silences = slices.Clone(frozen.Silences)
-	return func() []byte {
+	return sync.OnceValue(func() []byte {
 		return frozen.encodeClusters(slices.Sorted(maps.Keys(clusters)), func(name string) *Cluster {
 			t.mutex.Lock()
 			defer t.mutex.Unlock()
-			clusters[name].cluster.detachSnapshot()
-			return clusters[name].cluster
+			copied := clusters[name]
+			delete(clusters, name) // The copies of all clusters take as much memory as their records.
+			copied.cluster.detachSnapshot()
+			return copied.cluster
 		})
-	}
+	})
 }
 
 // Restore replaces the state by a snapshot, or by the empty state if there is none.

@@ -1,10 +1,8 @@
 package node
 
 import (
-	"encoding/json"
 	"errors"
 	"fmt"
-	"io"
 	"time"
 
 	"github.com/to-harbor/plimsoll/internal/base/kv"
@@ -70,7 +68,7 @@ func (j *checkpointJob) writeSharedState(verdicts *kv.Checkpoint, blocks *cluste
 	if err := j.writeStore(blocksDirectoryName, frozenBlocks); err != nil {
 		return err
 	}
-	_, err = j.writer.WriteFile(stateFileName, func(output io.Writer) error { return json.NewEncoder(output).Encode(saved) })
+	_, err = j.writer.WriteFile(stateFileName, saved.writeTo)
 	return err
 }
 

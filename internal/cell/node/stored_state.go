@@ -28,12 +28,6 @@ const (
 	verdictsDirectoryName = "verdicts"
 )
 
-// savedState is the contents of stateFileName.
-type savedState struct {
-	Control pipeline.SavedControl `json:"control"`
-	Logs    []pipeline.LogState   `json:"logs"`
-}
-
 // storage connects one pipeline with the disk.
 type storage struct {
 	// base is the checkpoint that the pipeline was loaded from or last wrote, or nil. Only its cluster files are usable
