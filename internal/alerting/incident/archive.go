@@ -71,6 +71,7 @@ func (t *Tracker) newArchiveCommand(lag string, now time.Time, isIndex bool) []b
 func (s *State) applyArchiveReport(report *archiveReport) {
 	switch open := s.findArchiveIncident(report.IsIndex); {
 	case open != nil && open.ID == report.ResolvedID:
+		s.prepareChange("")
 		s.resolveIncident(s.Clusters[""], open, api.ResolutionCleared)
 	case open == nil && report.Summary != "" && s.Time.Sub(report.ReportedAt) <= maxArchiveReportAge:
 		s.reportProblem(report.newProblem())
