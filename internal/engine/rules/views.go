@@ -19,6 +19,13 @@ type View interface {
 	AppendTenants(tenants []string) []string
 }
 
+// SortedTenantsView is a View that has the result of AppendTenants in a list that many alerts can share.
+type SortedTenantsView interface {
+	// ListSortedTenants returns the first api.MaxAlertTenants of the distinct non-empty names in order. The list and its
+	// strings are in the Go heap and immutable.
+	ListSortedTenants() []string
+}
+
 // LocatedView is a View whose subject is on nodes that its fields may not name.
 type LocatedView interface {
 	// AppendNodes appends the nodes on which the subject breaks rule. It may append "" and repeat a node.

@@ -55,6 +55,8 @@ type ranking struct {
 	holders []Holder
 	// tenants has the tenants of all holders, sorted by name, unless the counter is a quota.
 	tenants []tenantCount
+	// names caches listNames. It is nil after a tenant has been added or removed.
+	names []string
 	// inferredUse has the charges of the holders whose inference is not rules.NoRename. It is nil if there has been none.
 	inferredUse *useByInference
 }
@@ -97,24 +99,27 @@ func (r *ranking) findTenant(source Source, tenant uint32) (index int, found boo
 func (r *ranking) countTenant(source Source, tenant uint32, delta int32) {
 	switch index, found := r.findTenant(source, tenant); {
 	case !found:
-		r.tenants = slices.Insert(r.tenants, index, tenantCount{tenant, delta})
+		r.tenants, r.names = slices.Insert(r.tenants, index, tenantCount{tenant, delta}), nil
 	case r.tenants[index].count+delta == 0:
-		r.tenants = slices.Delete(r.tenants, index, index+1)
+		r.tenants, r.names = slices.Delete(r.tenants, index, index+1), nil
 	default:
 		r.tenants[index].count += delta
 	}
 }
 
-// appendNames appends the first api.MaxAlertTenants tenants in name order.
-func (r *ranking) appendNames(names []string, source Source) []string {
-	// One of them may be the empty name.
-	first := r.tenants[:min(len(r.tenants), api.MaxAlertTenants+1)]
-	// The caller adds the tenants that the evidence names.
-	names = slices.Grow(names, len(first)+rules.MaxHolders+1)
-	for _, counted := range first {
-		names = append(names, source.GetTenantName(counted.tenant))
+// listNames implements rules.SortedTenantsView.
+func (r *ranking) listNames(source Source) []string {
+	if r.names == nil {
+		named := r.tenants
+		if len(named) > 0 && source.GetTenantName(named[0].tenant) == "" {
+			named = named[1:]
+		}
+		r.names = make([]string, min(len(named), api.MaxAlertTenants))
+		for index := range r.names {
+			r.names[index] = source.GetTenantName(named[index].tenant)
+		}
 	}
-	return names
+	return r.names
 }
 
 // rankHolder updates the rankings for a holder that holderCount does not include yet.

@@ -77,10 +77,15 @@ func (v *view) AppendNodes(nodes []string, _ *rules.Rule) []string {
 }
 
 func (v *view) AppendTenants(tenants []string) []string {
+	return append(tenants, v.ListSortedTenants()...)
+}
+
+// ListSortedTenants implements rules.SortedTenantsView.
+func (v *view) ListSortedTenants() []string {
 	if v.change.scope.Kind == rules.QuotaCounter {
-		return tenants
+		return nil
 	}
-	return findRanking(v.context.Heap, v.source, v.change.scope, v.table, v.change.index).appendNames(tenants, v.source)
+	return findRanking(v.context.Heap, v.source, v.change.scope, v.table, v.change.index).listNames(v.source)
 }
 
 func (v *view) GetKind() rules.CounterKind { return v.change.scope.Kind }

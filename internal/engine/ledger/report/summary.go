@@ -62,8 +62,7 @@ func (s *summary) countSubjects() (count int) {
 // addSubject counts a subject. If it is among the first, addSubject returns its evidence for the caller to complete.
 func (s *summary) addSubject(subject api.Subject, view rules.View) *api.Evidence {
 	s.addCount(s.rule.GetConditionRule(&subject), 1)
-	tenants := tenantBuffers.Get().(*tenantBuffer)
-	tenants.names = view.AppendTenants(append(tenants.names, subject.Tenant))
+	tenants := newTenantBuffer(subject.Tenant, view)
 	evidence := newEvidence(s.rule, subject)
 	if s.nodes = appendNodes(s.nodes, s.rule, view, &evidence); len(s.nodes) > 4*api.MaxListedNodes {
 		s.nodes = api.NewNodeList(s.nodes)

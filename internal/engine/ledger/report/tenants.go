@@ -5,6 +5,7 @@ import (
 	"sync"
 
 	"github.com/to-harbor/plimsoll/api"
+	"github.com/to-harbor/plimsoll/internal/engine/rules"
 )
 
 // maxMovesPerName bounds the names that sortDistinct moves, for each one of its input, before it sorts the rest instead.
@@ -62,15 +63,58 @@ func collectTenants(evidence *api.Evidence) {
 }
 
 // tenantBuffer collects the tenants of some subjects. In a storm, a new one for each alert was most of a ledger's garbage.
-type tenantBuffer struct{ names []string }
+type tenantBuffer struct {
+	// sorted is a result of rules.SortedTenantsView. It is the alert's list unless names has a further tenant.
+	sorted []string
+	names  []string
+}
 
 var tenantBuffers = sync.Pool{New: func() any { return new(tenantBuffer) }}
 
-// compact keeps the first api.MaxAlertTenants of the distinct names.
+// newTenantBuffer returns the tenants that a violation by the subject of view affects. subjectTenant is the subject's own.
+func newTenantBuffer(subjectTenant string, view rules.View) *tenantBuffer {
+	b := tenantBuffers.Get().(*tenantBuffer)
+	b.names = append(b.names, subjectTenant)
+	if sortedView, isSorted := view.(rules.SortedTenantsView); isSorted {
+		b.sorted = sortedView.ListSortedTenants()
+	} else {
+		b.names = view.AppendTenants(b.names)
+	}
+	return b
+}
+
+// compact keeps the first api.MaxAlertTenants of the distinct names, either in b.sorted or in b.names.
 func (b *tenantBuffer) compact() {
+	b.names = slices.DeleteFunc(b.names, func(name string) bool {
+		_, isListed := slices.BinarySearch(b.sorted, name)
+		return isListed || name == ""
+	})
+	if len(b.names) == 0 {
+		return
+	}
+	b.names, b.sorted = slices.Insert(b.names, 0, b.sorted...), nil
 	length := copy(b.names, limitTenants(b.names))
 	clear(b.names[length:])
 	b.names = b.names[:length]
+}
+
+// addSorted adds a result of rules.SortedTenantsView. The counters of one node mostly have equal lists.
+func (b *tenantBuffer) addSorted(added []string) {
+	if len(added) > len(b.sorted) {
+		b.sorted, added = added, b.sorted
+	}
+	if !isSubsequence(added, b.sorted) {
+		b.names, b.sorted = append(append(b.names, b.sorted...), added...), nil
+	}
+}
+
+func isSubsequence(part, whole []string) bool {
+	for index := 0; len(part) > 0 && len(part) <= len(whole)-index; index++ {
+		if part[0] == whole[index] {
+			part = part[1:]
+		}
+	}
+	return len(part) == 0
 }
 
 // moveTenants adds the names of *source to *target, and sets *source to nil. Either can be nil.
@@ -78,6 +122,7 @@ func moveTenants(target, source **tenantBuffer) {
 	if *target == nil {
 		*target = *source
 	} else if *source != nil {
+		(*target).addSorted((*source).sorted)
 		if (*target).names = append((*target).names, (*source).names...); len((*target).names) > 4*api.MaxAlertTenants {
 			(*target).compact()
 		}
@@ -86,12 +131,15 @@ func moveTenants(target, source **tenantBuffer) {
 	*source = nil
 }
 
-// listDetached returns the first api.MaxAlertTenants of the distinct names of b, which can be nil, in memory of their own.
+// listDetached returns the first api.MaxAlertTenants of the distinct names of b, which can be nil. The list is immutable,
+// and aliases no heap.
 func (b *tenantBuffer) listDetached(earlier tenantLists, condition api.ConditionKey) []string {
 	if b == nil {
 		return nil
 	}
-	b.compact()
+	if b.compact(); len(b.sorted) > 0 {
+		return b.sorted
+	}
 	names, isDetached := earlier.copyTenants(condition, b.names)
 	if !isDetached {
 		DetachEvidence(nil, names)
@@ -101,7 +149,7 @@ func (b *tenantBuffer) listDetached(earlier tenantLists, condition api.Condition
 
 func (b *tenantBuffer) release() {
 	clear(b.names)
-	b.names = b.names[:0]
+	b.names, b.sorted = b.names[:0], nil
 	tenantBuffers.Put(b)
 }
 
