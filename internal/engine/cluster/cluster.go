@@ -53,7 +53,7 @@ type Options struct {
 	// MinDigestCount is the number of an epoch's newest digests that do not expire. It must be equal on all nodes of a
 	// cell. 0 selects the default, and a negative value none.
 	MinDigestCount int
-	// ApplyWork, unless it is nil, is called instead of work.ApplyTo.
+	// ApplyWork, unless it is nil, is called instead of work.ApplyTo. The cluster takes over the lists of its output.
 	ApplyWork func(work *Work, target *ledger.Ledger) (ledger.Output, error)
 }
 

@@ -97,11 +97,7 @@ func (c *Cluster) advanceEpoch(e *epoch, outcome *Outcome, isDeferred bool) (err
 		c.restartChain(e, start, &decided)
 	}
 	if decided.hasEvents() {
-		target := outcome.ensureEpoch(e.Name)
-		if target.Evaluated == nil {
-			target.Evaluated, decided.Evaluated = decided.Evaluated, nil // This saves a copy of the longest list.
-		}
-		target.append(&decided)
+		outcome.ensureEpoch(e.Name).take(&decided)
 	}
 	return err
 }

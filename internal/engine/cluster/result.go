@@ -106,11 +106,19 @@ func (d *Documents) isEmpty() bool {
 		d.DisabledRules == nil && d.ReplayedWindows == nil
 }
 
-// addLedgerOutput copies the lists of output.
+// addLedgerOutput takes over the lists of output.
 func (d *Documents) addLedgerOutput(output ledger.Output) {
-	d.Alerts = append(d.Alerts, output.Alerts...)
-	d.Activations = append(d.Activations, output.Activations...)
-	d.Cleared = append(d.Cleared, output.Cleared...)
+	d.Alerts = appendOrTake(d.Alerts, output.Alerts)
+	d.Activations = appendOrTake(d.Activations, output.Activations)
+	d.Cleared = appendOrTake(d.Cleared, output.Cleared)
+}
+
+// appendOrTake is append, but returns tail itself instead of copying it to an empty head.
+func appendOrTake[E any](head, tail []E) []E {
+	if len(head) == 0 && len(tail) > 0 {
+		return tail
+	}
+	return append(head, tail...)
 }
 
 // ChainState says how far an epoch is evaluated.
@@ -235,7 +243,9 @@ func (o *EpochOutcome) append(later *EpochOutcome) {
 	o.Evaluated = append(o.Evaluated, later.Evaluated...)
 	o.Unchecked = append(o.Unchecked, later.Unchecked...)
 	o.Unmatched = append(o.Unmatched, later.Unmatched...)
-	o.addLedgerOutput(ledger.Output{Alerts: later.Alerts, Activations: later.Activations, Cleared: later.Cleared})
+	o.Alerts = append(o.Alerts, later.Alerts...)
+	o.Activations = append(o.Activations, later.Activations...)
+	o.Cleared = append(o.Cleared, later.Cleared...)
 	o.LostWindows = append(o.LostWindows, later.LostWindows...)
 	o.Faults = append(o.Faults, later.Faults...)
 	o.ReplayedWindows = append(o.ReplayedWindows, later.ReplayedWindows...)
@@ -259,6 +269,14 @@ func (o *EpochOutcome) append(later *EpochOutcome) {
 	o.HeartbeatTime = max(o.HeartbeatTime, later.HeartbeatTime)
 	o.SnapshotApplied = o.SnapshotApplied || later.SnapshotApplied
 	o.State = later.State
+}
+
+// take is append for an outcome that is not used afterwards, whose longest lists need no copy.
+func (o *EpochOutcome) take(later *EpochOutcome) {
+	o.Evaluated = appendOrTake(o.Evaluated, later.Evaluated)
+	o.addLedgerOutput(ledger.Output{Alerts: later.Alerts, Activations: later.Activations, Cleared: later.Cleared})
+	later.Evaluated, later.Alerts, later.Activations, later.Cleared = nil, nil, nil, nil
+	o.append(later)
 }
 
 // sortLists sorts the lists in which a later step can name a lower version.

@@ -61,6 +61,7 @@ func (t *Tracker) Merge(reporters []*Reporter, header Header, output *Output) {
 		return cmp.Or(cmp.Compare(a.actionIndex, b.actionIndex), cmp.Compare(b.delta, a.delta))
 	})
 	slices.SortFunc(summaries, compareSummaries)
+	output.Alerts = slices.Grow(output.Alerts, countAlerts(summaries))
 	batchEvents := events
 	var sharedTenants tenantLists
 	if len(summaries) > 1 {
@@ -102,6 +103,16 @@ func findNextAction(events []*event, summaries []*summary) uint32 {
 		return summaries[0].actionIndex
 	}
 	return events[0].actionIndex
+}
+
+// countAlerts returns the number of actions that have a violation among the sorted summaries.
+func countAlerts(sorted []*summary) (count int) {
+	for index, current := range sorted {
+		if current.kind == violationSummary && (index == 0 || sorted[index-1].actionIndex != current.actionIndex) {
+			count++
+		}
+	}
+	return count
 }
 
 // MarkActionUnchecked makes the only action of the current batch unchecked, unless it has an alert.
@@ -266,6 +277,11 @@ func (s *step) combineSummaries(summaries []*summary) (combined Activation, text
 	// A storm's alerts have one breach each, and would only repeat their own list of tenants.
 	isOneBreach := len(summaries) == 1 && summaries[0].countSubjects() == len(summaries[0].evidence) && rules.IsOneBreach(summaries[0].evidence)
 	var tenants *tenantBuffer
+	evidenceCount := 0
+	for _, current := range summaries {
+		evidenceCount += len(current.evidence)
+	}
+	combined.Evidence = slices.Grow(combined.Evidence, evidenceCount)
 	for _, current := range summaries {
 		severity := s.context.Settings.GetSeverity(current.rule)
 		if combined.Severity == "" || severity == api.SeverityCritical && combined.Severity != severity {
@@ -284,7 +300,7 @@ func (s *step) combineSummaries(summaries []*summary) (combined Activation, text
 			}
 			moveTenants(&tenants, &current.evidenceTenants[index])
 		}
-		combined.Evidence = appendOrTake(combined.Evidence, current.evidence)
+		combined.Evidence = append(combined.Evidence, current.evidence...)
 		slices.SortFunc(current.counts, func(a, b conditionCount) int { return cmp.Compare(a.rule.Name, b.rule.Name) })
 		omittedOffset := len(combined.OmittedEvidence)
 		for _, omitted := range current.counts {
@@ -315,14 +331,6 @@ func (s *step) combineSummaries(summaries []*summary) (combined Activation, text
 		text = combined.Evidence[summaryIndex].Summary
 	}
 	return combined, text
-}
-
-// appendOrTake is append, but returns tail itself instead of copying it to an empty head.
-func appendOrTake[E any](head, tail []E) []E {
-	if len(head) == 0 && len(tail) > 0 {
-		return tail
-	}
-	return append(head, tail...)
 }
 
 func (s *step) addAlert(source *action.Action, header Header, violations []*summary) {

@@ -120,6 +120,9 @@ func (r *Reporter) reset() {
 	if len(r.events)+len(r.summaries)+len(r.adoptions)+len(r.unchecked) == 0 {
 		return
 	}
+	for _, merged := range r.summaries {
+		merged.release()
+	}
 	clear(r.summaries)
 	store.Truncate(&r.summaries)
 	store.Truncate(&r.events)
@@ -330,7 +333,8 @@ func (r *Reporter) ensureSummary(rule *rules.Rule, kind summaryKind) *summary {
 	if index := slices.IndexFunc(open, func(s *summary) bool { return s.rule == rule && s.kind == kind }); index >= 0 {
 		return open[index]
 	}
-	added := &summary{actionIndex: r.ActionIndex, rule: rule, kind: kind}
+	added := summaryPool.Get().(*summary)
+	added.actionIndex, added.rule, added.kind = r.ActionIndex, rule, kind
 	r.summaries = append(r.summaries, added)
 	return added
 }

@@ -3,6 +3,7 @@ package report
 import (
 	"cmp"
 	"slices"
+	"sync"
 
 	"github.com/to-harbor/plimsoll/action"
 	"github.com/to-harbor/plimsoll/api"
@@ -27,6 +28,17 @@ type summary struct {
 	// omittedTenants has those of the other subjects. It is nil until the first of them.
 	omittedTenants *tenantBuffer
 	nodes          []string
+}
+
+// summaryPool has the summaries that a Reporter has reset, with the memory of their lists.
+var summaryPool = sync.Pool{New: func() any { return new(summary) }}
+
+// release requires that nothing refers to the summary or its lists any more.
+func (s *summary) release() {
+	clear(s.evidence)
+	clear(s.nodes)
+	*s = summary{evidence: s.evidence[:0], counts: s.counts[:0], nodes: s.nodes[:0]}
+	summaryPool.Put(s)
 }
 
 // summaryKind says how the subjects of a summary are reported. Those of one action are merged in this order.
