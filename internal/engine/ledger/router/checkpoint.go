@@ -146,9 +146,8 @@ func (f *Frozen) WriteMarks(w *format.Writer) {
 	for _, claim := range slices.Sorted(maps.Keys(f.releasedClaims)) {
 		w.StartRecord(format.TagReleasedClaim)
 		w.WriteIntegers(int64(claim))
-		required := f.releasedClaims[claim].required
-		for _, key := range slices.SortedFunc(maps.Keys(required), compareGrantKeys) {
-			writeLostGrant(w, claim, key, required[key])
+		for _, required := range f.releasedClaims[claim].required {
+			writeLostGrant(w, claim, required.grantKey, required.total)
 		}
 	}
 }
@@ -204,7 +203,7 @@ func (l *Loader) ReadRecord(tag format.Tag) bool {
 		}
 	case format.TagReleasedClaim:
 		if claim := l.readReference(Claim); claim != 0 {
-			store.Put(&r.releasedClaims, claim, release{required: grants{}})
+			store.Put(&r.releasedClaims, claim, release{})
 		}
 	case format.TagLostGrant:
 		l.readLostGrant()
@@ -256,16 +255,20 @@ func (l *Loader) readObject(kind ObjectKind) (handle store.Handle) {
 
 func (l *Loader) readLostGrant() {
 	reader := l.reader
-	state, isReleased := l.router.releasedClaims[l.readReference(Claim)]
+	claim := l.readReference(Claim)
+	state, isReleased := l.router.releasedClaims[claim]
 	value, key := reader.ReadInteger(), grantKey{reader.ReadCopy(), reader.ReadCopy(), reader.ReadCopy(), reader.ReadFlag()}
-	earlier, isRepeated := state.required[key]
-	if !isReleased || isRepeated && earlier.ClampToInt64() < math.MaxInt64 {
+	read := grant{key, uint128.New(value)}
+	index, isRepeated := slices.BinarySearchFunc(state.required, read, compareGrantKeys)
+	switch {
+	case !isReleased || isRepeated && state.required[index].total.ClampToInt64() < math.MaxInt64:
 		reader.Fail("a lost grant on device %q is repeated, or its claim is not released", key.device)
-		return
-	}
-	state.required[key] = earlier.Add(uint128.New(value))
-	if !isRepeated {
-		l.router.byteCount += grants{key: {}}.countBytes()
+	case isRepeated:
+		state.required[index].total = state.required[index].total.Add(read.total)
+	default:
+		state.required = slices.Insert(state.required, index, read)
+		l.router.releasedClaims[claim] = state
+		l.router.byteCount += grants{read}.countBytes()
 	}
 }
 

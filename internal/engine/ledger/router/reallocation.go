@@ -120,7 +120,7 @@ func (r *Router) addOmittedEntries(claim store.Handle, body *action.Allocate) *a
 	change := r.work.claimChanges[r.directory.GetKey(Claim, claim)]
 	omitted := slices.DeleteFunc(r.shards.ListEntries(claim), func(entry action.Entry) bool {
 		key := grantKey{pool: entry.Pool, device: entry.Device, isAdmin: entry.Admin}
-		return isListed[key] || change != nil && change.stated[key].IsZero()
+		return isListed[key] || change != nil && change.stated.getTotal(key).IsZero()
 	})
 	extended := *body
 	extended.Devices = slices.Concat(body.Devices, omitted)

@@ -24,7 +24,7 @@ type release struct {
 // claimChange is what the current action has done to a claim that a pod lists.
 type claimChange struct {
 	// These describe the claim before the action, and are zero if it was not live. charged is stated in the present
-	// names and units of its devices' counters.
+	// names and units of its devices' counters, and is nil if the action only releases the claim.
 	identity        api.Holder
 	stated, charged grants
 	// after is what the last allocate gave it.
@@ -47,7 +47,9 @@ func (r *Router) noteClaimChange(claim store.Handle, body *action.Allocate) {
 			r.shards.Flush(r.work.Reporter.ActionIndex)
 			change.identity = r.directory.DescribeObject(Claim, claim)
 			change.stated = r.sumGrants(r.shards.ListEntries(claim))
-			change.charged = r.sumGrants(r.shards.ListChargedEntries(claim))
+			if body != nil || r.flags.Has(batch.Compound) {
+				change.charged = r.sumGrants(r.shards.ListChargedEntries(claim))
+			}
 		}
 	}
 	if body != nil {
@@ -65,12 +67,14 @@ func (r *Router) isRestated(claim store.Handle, body *action.Allocate) bool {
 	} else {
 		r.shards.Flush(r.work.Reporter.ActionIndex)
 	}
-	return r.shards.MatchEntries(claim, body.Devices, &r.work.packer) || maps.Equal(r.sumGrants(r.shards.ListEntries(claim)), r.sumGrants(body.Devices))
+	return r.shards.MatchEntries(claim, body.Devices, &r.work.packer) || slices.Equal(r.sumGrants(r.shards.ListEntries(claim)), r.sumGrants(body.Devices))
 }
 
 // evaluateReleases must precede evaluateListings, which resets listing.isNew.
 func (r *Router) evaluateReleases() {
-	for _, key := range slices.Sorted(maps.Keys(r.work.claimChanges)) {
+	keys := slices.AppendSeq(make([]string, 0, len(r.work.claimChanges)), maps.Keys(r.work.claimChanges))
+	slices.Sort(keys)
+	for _, key := range keys {
 		if claim := r.directory.findObject(objectKey{key, store.HashKey(key), Claim}); claim != 0 {
 			r.evaluateClaimChange(claim, r.work.claimChanges[key])
 		}
@@ -79,7 +83,8 @@ func (r *Router) evaluateReleases() {
 }
 
 func (r *Router) evaluateClaimChange(claim store.Handle, change *claimChange) {
-	view, isLive := r.newReleasedClaimView(claim), r.isLiveClaim(claim)
+	view, isLive := &r.work.views.releasedClaim, r.isLiveClaim(claim)
+	*view = releasedClaimView{router: r, listed: claim}
 	// Without feature.ResizedShares the key of a grant is all its amounts, so that charged has other keys than after.
 	if isLive && (!r.context.Settings.Has(feature.ResizedShares) || change.after.findLostDevice(change.charged) != "") {
 		view.lostDevice = change.after.findLostDevice(change.stated)
@@ -89,15 +94,14 @@ func (r *Router) evaluateClaimChange(claim store.Handle, change *claimChange) {
 	if view.isReleasedInUse {
 		view.identity = change.identity
 		if r.context.Settings.Has(feature.PersistentReleases) {
-			for key, value := range state.required {
-				if value.Exceeds(change.stated[key]) || change.stated[key].IsZero() {
-					change.stated[key] = value
-				}
-			}
+			change.stated = change.stated.raiseTo(state.required)
 			r.byteCount += change.stated.countBytes() - state.required.countBytes()
 			state.required = change.stated
 		}
 		store.Put(&r.releasedClaims, claim, state)
+	}
+	if isReleased && !view.isReleasedInUse {
+		view.identity = r.directory.DescribeObject(Claim, claim)
 	}
 	if isReleased || view.isReleasedInUse {
 		r.evaluateRelease(view)

@@ -101,9 +101,10 @@ type Workspace struct {
 
 // views are reused, so that evaluating a subject does not allocate.
 type views struct {
-	listing   listingView
-	namespace namespaceView
-	policy    policyView
+	listing       listingView
+	namespace     namespaceView
+	policy        policyView
+	releasedClaim releasedClaimView
 }
 
 // Router is the state of the stage.
