@@ -239,7 +239,7 @@ func (v *accountView) findUnit() string {
 }
 
 func (v *accountView) formatAmount(amount uint128.Value) string {
-	return action.FormatAmount(amount.ToBigInt(), v.findUnit())
+	return amount.Format(v.findUnit())
 }
 
 func (v *accountView) FormatUsage() string {

@@ -11,23 +11,28 @@ import (
 // DetachEvidence replaces each string of evidence and of tenants that aliases a heap by a copy, in one allocation. Views
 // return such strings, so this must precede both the end of the batch and any output.
 func DetachEvidence(evidence []api.Evidence, tenants []string) {
-	byteCount := 0
-	visitStrings(evidence, tenants, func(text *string) { byteCount += len(*text) })
+	aliases, byteCount := listAliases(make([]*string, 0, typicalAliasCount), evidence, tenants), 0
+	for _, text := range aliases {
+		byteCount += len(*text)
+	}
 	var copies strings.Builder
 	copies.Grow(byteCount)
-	visitStrings(evidence, tenants, func(text *string) {
+	for _, text := range aliases {
 		copies.WriteString(*text)
 		*text = copies.String()[copies.Len()-len(*text):]
-	})
+	}
 }
 
-// visitStrings visits those that alias a heap.
-func visitStrings(evidence []api.Evidence, tenants []string, visit func(*string)) {
+// typicalAliasCount is the size of a buffer on the stack.
+const typicalAliasCount = 64
+
+// listAliases appends the strings that alias a heap.
+func listAliases(aliases []*string, evidence []api.Evidence, tenants []string) []*string {
 	regions := offheap.ListRegions()
 	visitAll := func(texts ...*string) {
 		for _, text := range texts {
 			if regions.HasString(*text) {
-				visit(text)
+				aliases = append(aliases, text)
 			}
 		}
 	}
@@ -51,4 +56,5 @@ func visitStrings(evidence []api.Evidence, tenants []string, visit func(*string)
 			visitAll(&holder.Holder, &holder.Pod, &holder.Claim, &holder.Namespace, &holder.Name, &holder.Tenant, &holder.Device)
 		}
 	}
+	return aliases
 }

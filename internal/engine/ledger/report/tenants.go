@@ -98,23 +98,33 @@ func (b *tenantBuffer) compact() {
 	b.names = b.names[:length]
 }
 
-// addSorted adds a result of rules.SortedTenantsView. The counters of one node mostly have equal lists.
-func (b *tenantBuffer) addSorted(added []string) {
-	if len(added) > len(b.sorted) {
-		b.sorted, added = added, b.sorted
+// uniteSorted returns the first api.MaxAlertTenants of two immutable lists of rules.SortedTenantsView. That is the longer
+// one itself if it has all names of the other, as for most counters of one node.
+func uniteSorted(longer, shorter []string) []string {
+	if len(shorter) > len(longer) {
+		longer, shorter = shorter, longer
 	}
-	if !isSubsequence(added, b.sorted) {
-		b.names, b.sorted = append(append(b.names, b.sorted...), added...), nil
-	}
-}
-
-func isSubsequence(part, whole []string) bool {
-	for index := 0; len(part) > 0 && len(part) <= len(whole)-index; index++ {
-		if part[0] == whole[index] {
-			part = part[1:]
+	var united []string
+	// copiedCount is the number of elements of longer that united has.
+	index, copiedCount := 0, 0
+	for offset, name := range shorter {
+		for index < len(longer) && longer[index] != name && longer[index] < name {
+			index++
 		}
+		if index < len(longer) && longer[index] == name {
+			index++
+			continue
+		}
+		if united == nil {
+			united = make([]string, 0, len(longer)+len(shorter)-offset)
+		}
+		united, copiedCount = append(append(united, longer[copiedCount:index]...), name), index
 	}
-	return len(part) == 0
+	if united == nil {
+		return longer
+	}
+	united = append(united, longer[copiedCount:]...)
+	return slices.Clip(united[:min(len(united), api.MaxAlertTenants)])
 }
 
 // moveTenants adds the names of *source to *target, and sets *source to nil. Either can be nil.
@@ -122,7 +132,7 @@ func moveTenants(target, source **tenantBuffer) {
 	if *target == nil {
 		*target = *source
 	} else if *source != nil {
-		(*target).addSorted((*source).sorted)
+		(*target).sorted = uniteSorted((*target).sorted, (*source).sorted)
 		if (*target).names = append((*target).names, (*source).names...); len((*target).names) > 4*api.MaxAlertTenants {
 			(*target).compact()
 		}

@@ -233,7 +233,7 @@ func (v *uuidCapacityView) IsNewlyOverInSnapshot() bool { return false }
 func (v *uuidCapacityView) IsLimitLowered() bool { return false }
 
 func (v *uuidCapacityView) formatAmount(amount uint128.Value) string {
-	return action.FormatAmount(amount.ToBigInt(), v.unit)
+	return amount.Format(v.unit)
 }
 
 func (v *uuidCapacityView) FormatUsage() string {

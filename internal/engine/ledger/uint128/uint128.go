@@ -5,7 +5,6 @@ import (
 	"math"
 	"math/big"
 	"math/bits"
-	"strconv"
 
 	"github.com/to-harbor/plimsoll/action"
 )
@@ -62,8 +61,8 @@ func (v Value) ToBigInt() *big.Int {
 
 // Format returns v as alerts show it in a display unit.
 func (v Value) Format(unit string) string {
-	if unit == action.UnitCount && v.high == 0 {
-		return strconv.FormatUint(v.low, 10)
+	if small := v.ClampToInt64(); v == New(small) {
+		return action.FormatAmount(big.NewInt(small), unit) // which stays on the stack
 	}
 	return action.FormatAmount(v.ToBigInt(), unit)
 }
