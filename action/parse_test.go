@@ -219,3 +219,18 @@ func TestLoneSurrogateIsRefused(t *testing.T) {
 		}
 	}
 }
+
+func TestFormatAmountScalesValuesOfAnySize(t *testing.T) {
+	for _, amount := range []struct{ value, unit, expected string }{
+		{"0", action.UnitMilliBytes, "0"}, {"-2048", action.UnitBytes, "-2Ki"}, {"2048", action.UnitCount, "2048"},
+		{"1500", action.UnitMicro, "1500u"}, {"1500000", action.UnitMicro, "1500m"}, {"2048000000", action.UnitMicro, "2048"},
+		{"2048001", action.UnitMilliBytes, "2048001m"}, {"2048000", action.UnitMilliBytes, "2Ki"},
+		{"9223372036854775807", action.UnitMilli, "9223372036854775807m"}, {"9223372036854775808", action.UnitBytes, "8Ei"},
+		{"9223372036854775809", action.UnitBytes, "9223372036854775809"}, {"9223372036854775808000", action.UnitMilliBytes, "8Ei"},
+		{"9223372036854775808000", action.UnitMicro, "9223372036854775808m"},
+	} {
+		value, _ := new(big.Int).SetString(amount.value, 10)
+		require.Equal(t, amount.expected, action.FormatAmount(value, amount.unit))
+		require.Equal(t, amount.value, value.String())
+	}
+}

@@ -129,7 +129,7 @@ func (l *Ledger) describeHolder(kind router.ObjectKind, handle store.Handle, fil
 		return nil
 	}
 	identity := directory.DescribeObject(kind, handle)
-	holding := &api.Holding{Pod: identity.Pod, Claim: identity.Claim, Namespace: strings.Clone(identity.Namespace), Name: identity.Name, Tenant: identity.Tenant}
+	holding := &api.Holding{Pod: identity.Pod, Claim: identity.Claim, Namespace: identity.Namespace, Name: identity.Name, Tenant: identity.Tenant}
 	defer l.finishRead(holding)
 	if kind == router.Pod {
 		if l.pipeline.owners.DescribePlacement(handle, holding); !matchesFilter(filter.Node, holding.Node) {

@@ -48,6 +48,8 @@ type rankings struct {
 	// scanCost is the number of charges in the scope at its last scan, and updateCount that of those added since the
 	// last read.
 	scanCost, updateCount int
+	// lastListed is the last one whose names listNames has built, or nil.
+	lastListed *ranking
 }
 
 type ranking struct {
@@ -55,7 +57,7 @@ type ranking struct {
 	holders []Holder
 	// tenants has the tenants of all holders, sorted by name, unless the counter is a quota.
 	tenants []tenantCount
-	// names caches listNames. It is nil after a tenant has been added or removed.
+	// names caches buildNames, or is nil. Alerts share it, so it is immutable.
 	names []string
 	// inferredUse has the charges of the holders whose inference is not rules.NoRename. It is nil if there has been none.
 	inferredUse *useByInference
@@ -97,29 +99,47 @@ func (r *ranking) findTenant(source Source, tenant uint32) (index int, found boo
 }
 
 func (r *ranking) countTenant(source Source, tenant uint32, delta int32) {
-	switch index, found := r.findTenant(source, tenant); {
+	index, found := r.findTenant(source, tenant)
+	switch {
 	case !found:
-		r.tenants, r.names = slices.Insert(r.tenants, index, tenantCount{tenant, delta}), nil
+		r.tenants = slices.Insert(r.tenants, index, tenantCount{tenant, delta})
 	case r.tenants[index].count+delta == 0:
-		r.tenants, r.names = slices.Delete(r.tenants, index, index+1), nil
+		r.tenants = slices.Delete(r.tenants, index, index+1)
 	default:
 		r.tenants[index].count += delta
+		return
+	}
+	if index <= api.MaxAlertTenants { // One of the first may be the empty name.
+		r.names = nil
 	}
 }
 
-// listNames implements rules.SortedTenantsView.
-func (r *ranking) listNames(source Source) []string {
-	if r.names == nil {
-		named := r.tenants
-		if len(named) > 0 && source.GetTenantName(named[0].tenant) == "" {
-			named = named[1:]
-		}
-		r.names = make([]string, min(len(named), api.MaxAlertTenants))
-		for index := range r.names {
-			r.names[index] = source.GetTenantName(named[index].tenant)
-		}
+// listNames returns the cached result of ranked.buildNames. r is nil if the scope of ranked keeps no rankings.
+func (r *rankings) listNames(ranked *ranking, source Source) []string {
+	hasSameTenant := func(a, b tenantCount) bool { return a.tenant == b.tenant }
+	switch {
+	case r == nil:
+		return ranked.buildNames(source)
+	case ranked.names != nil:
+	case r.lastListed != nil && r.lastListed.names != nil && slices.EqualFunc(r.lastListed.tenants, ranked.tenants, hasSameTenant):
+		ranked.names = r.lastListed.names // The counters of a node mostly have the same tenants, and alert together.
+	default:
+		ranked.names, r.lastListed = ranked.buildNames(source), ranked
 	}
-	return r.names
+	return ranked.names
+}
+
+// buildNames returns the first api.MaxAlertTenants non-empty names of the tenants, and never nil.
+func (r *ranking) buildNames(source Source) []string {
+	named := r.tenants
+	if len(named) > 0 && source.GetTenantName(named[0].tenant) == "" {
+		named = named[1:]
+	}
+	names := make([]string, min(len(named), api.MaxAlertTenants))
+	for index := range names {
+		names[index] = source.GetTenantName(named[index].tenant)
+	}
+	return names
 }
 
 // rankHolder updates the rankings for a holder that holderCount does not include yet.

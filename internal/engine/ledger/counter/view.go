@@ -2,10 +2,12 @@ package counter
 
 import (
 	"encoding/json"
+	"slices"
 
 	"github.com/to-harbor/plimsoll/action"
 	"github.com/to-harbor/plimsoll/api"
 	"github.com/to-harbor/plimsoll/internal/base/feature"
+	"github.com/to-harbor/plimsoll/internal/base/invariants"
 	"github.com/to-harbor/plimsoll/internal/engine/ledger/batch"
 	"github.com/to-harbor/plimsoll/internal/engine/ledger/report"
 	"github.com/to-harbor/plimsoll/internal/engine/ledger/uint128"
@@ -85,7 +87,10 @@ func (v *view) ListSortedTenants() []string {
 	if v.change.scope.Kind == rules.QuotaCounter {
 		return nil
 	}
-	return findRanking(v.context.Heap, v.source, v.change.scope, v.table, v.change.index).listNames(v.source)
+	ranked := findRanking(v.context.Heap, v.source, v.change.scope, v.table, v.change.index)
+	names := v.table.rankings.Get().listNames(ranked, v.source)
+	invariants.Assert(!invariants.Enabled || slices.Equal(names, ranked.buildNames(v.source)), "the cached names of a counter's tenants are stale")
+	return names
 }
 
 func (v *view) GetKind() rules.CounterKind { return v.change.scope.Kind }

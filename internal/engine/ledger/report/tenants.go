@@ -85,9 +85,9 @@ func newTenantBuffer(subjectTenant string, view rules.View) *tenantBuffer {
 
 // compact keeps the first api.MaxAlertTenants of the distinct names, either in b.sorted or in b.names.
 func (b *tenantBuffer) compact() {
-	b.names = slices.DeleteFunc(b.names, func(name string) bool {
-		_, isListed := slices.BinarySearch(b.sorted, name)
-		return isListed || name == ""
+	b.names = slices.DeleteFunc(slices.Compact(b.names), func(name string) bool {
+		index, isListed := slices.BinarySearch(b.sorted, name)
+		return isListed || name == "" || index == api.MaxAlertTenants
 	})
 	if len(b.names) == 0 {
 		return
@@ -103,6 +103,9 @@ func (b *tenantBuffer) compact() {
 func uniteSorted(longer, shorter []string) []string {
 	if len(shorter) > len(longer) {
 		longer, shorter = shorter, longer
+	}
+	if len(shorter) == 0 || &shorter[0] == &longer[0] {
+		return longer
 	}
 	var united []string
 	// copiedCount is the number of elements of longer that united has.

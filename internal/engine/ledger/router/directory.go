@@ -93,21 +93,24 @@ func (d *Directory) GetFirstEntry(claim store.Handle) *store.Handle {
 	return (*store.Handle)(&d.getObject(Claim, claim).link)
 }
 
-// DescribeObject returns the identity of a pod or claim, which stays valid when the object is reclaimed.
+// DescribeObject returns the identity of a pod or claim, which aliases no heap.
 func (d *Directory) DescribeObject(kind ObjectKind, handle store.Handle) api.Holder {
 	record := d.objects[kind].Get(handle)
 	buffer := appendID(make([]byte, 0, typicalIdentityBytes), record.Key())
-	idLength := len(buffer)
-	text := string(appendName(buffer, getEncodedName(kind, record)))
-	identity := api.Holder{Name: text[idLength:]}
-	if kind == Pod {
-		identity.Pod = text[:idLength]
-	} else {
-		identity.Claim = text[:idLength]
-	}
+	idEnd := len(buffer)
+	buffer = appendName(buffer, getEncodedName(kind, record))
+	nameEnd := len(buffer)
+	var identity api.Holder
 	if record.Header.isLive() {
-		identity.Namespace = d.namespaces.Name(record.Header.namespace)
+		buffer = append(buffer, d.namespaces.Name(record.Header.namespace)...)
 		identity.Tenant = d.GetTenantName(record.Header.tenant)
+	}
+	text := string(buffer)
+	identity.Name, identity.Namespace = text[idEnd:nameEnd], text[nameEnd:]
+	if kind == Pod {
+		identity.Pod = text[:idEnd]
+	} else {
+		identity.Claim = text[:idEnd]
 	}
 	return identity
 }

@@ -24,7 +24,7 @@ const (
 	nameBase     = uint16(len(nameAlphabet))
 	// invalidDigit is a bit that no digit of nameAlphabet has.
 	invalidDigit = 0x80
-	// typicalIdentityBytes is the size of a buffer on the stack for an identifier and a name.
+	// typicalIdentityBytes is the size of a buffer on the stack for an identifier, a name and a namespace.
 	typicalIdentityBytes = 160
 )
 
