@@ -25,6 +25,8 @@ const (
 	// A block of a storm names hundreds of tenants and nodes, and each key costs the publisher about 2 µs. So a block
 	// with more than bucketCount terms has one entry for each bucket of terms instead. The value is stored.
 	bucketCount = 64
+	// A block with runs has only stormBucketCount buckets, whose numbers follow those of the others. The value is stored.
+	stormBucketCount = 8
 )
 
 var indexPrefix = kv.NewPrefix(feedOwner, 'i')
@@ -55,7 +57,13 @@ func (t term) getPrefix(partition uint64) kv.Key {
 	return codec.AppendBytes(append(indexPrefix.WithNumber(partition), t.field), t.value)
 }
 
-func (t term) selectBucket() byte { return byte(xxh3.HashString(t.value) % bucketCount) }
+// selectBucket returns the number of the bucket of the value with hash.
+func selectBucket(hash uint64, isStorm bool) byte {
+	if isStorm {
+		return byte(bucketCount + hash%stormBucketCount)
+	}
+	return byte(hash % bucketCount)
+}
 
 func newBucketTerm(bucket byte) term { return term{fieldBucket, string([]byte{bucket})} }
 
@@ -141,7 +149,7 @@ type blockIndexer struct {
 	// postings is in the order of their first alerts. indexes has the index of each by its term.
 	postings []posting
 	indexes  map[string]int
-	buckets  [bucketCount]struct {
+	buckets  [bucketCount + stormBucketCount]struct {
 		count uint64
 		data  []byte
 	}
@@ -185,7 +193,8 @@ func (x *blockIndexer) findPosting(encoded []byte, previous int) int {
 }
 
 // appendIndexEntries appends the index entries of a full block.
-func (x *blockIndexer) appendIndexEntries(writes []kv.Entry, number uint64, entries []feedEntry, hasAnyTenantIndex bool) []kv.Entry {
+func (x *blockIndexer) appendIndexEntries(writes []kv.Entry, block *unwrittenBlock) []kv.Entry {
+	number, entries := block.number, block.entries
 	firstIndex, prefix := len(writes), indexPrefix.WithNumber(number/partitionBlockCount)
 	addEntry := func(encodedTerm, value []byte) {
 		writes = append(writes, kv.Entry{Key: slices.Concat(prefix, encodedTerm, []byte{byte(number % partitionBlockCount)}), Value: value})
@@ -198,13 +207,13 @@ func (x *blockIndexer) appendIndexEntries(writes []kv.Entry, number uint64, entr
 	}
 	addEntry([]byte{fieldTime, 0}, times)
 
-	x.collectPostings(entries, hasAnyTenantIndex)
+	x.collectPostings(entries, block.hasAnyTenantIndex)
 	for _, listed := range x.postings {
 		if len(x.postings) <= bucketCount {
 			addEntry(listed.term, binary.AppendUvarint(nil, listed.bitmap))
 			continue
 		}
-		bucket := &x.buckets[xxh3.Hash(codec.NewDecoder(listed.term[1:]).ReadBytes())%bucketCount]
+		bucket := &x.buckets[selectBucket(xxh3.Hash(codec.NewDecoder(listed.term[1:]).ReadBytes()), block.hasRuns)]
 		bucket.count++
 		bucket.data = binary.AppendUvarint(append(bucket.data, listed.term...), listed.bitmap)
 	}
@@ -233,7 +242,10 @@ type indexReader struct {
 }
 
 func (t term) listReaders() []indexReader {
-	return []indexReader{{t, (*codec.Decoder).ReadUint}, {newBucketTerm(t.selectBucket()), t.findBitmap}}
+	hash := xxh3.HashString(t.value)
+	return []indexReader{
+		{t, (*codec.Decoder).ReadUint}, {newBucketTerm(selectBucket(hash, false)), t.findBitmap}, {newBucketTerm(selectBucket(hash, true)), t.findBitmap},
+	}
 }
 
 // intersect keeps the bits that any of readers returns.

@@ -63,6 +63,9 @@ func TestAlertQueriesMatchLinearScan(t *testing.T) {
 		for index := range random.IntN(100) {
 			result.Alerts = append(result.Alerts, newRandomAlert(random, result.Cluster, int64(len(alerts)+index+1), nameCount))
 		}
+		if resultCount == 150 {
+			store.ApplyFeatureVersion(feature.Release031) // From here on, a block whose first and last times are equal has runs.
+		}
 		store.now = store.now.Add(time.Duration(random.IntN(5)-1) * time.Second)
 		if alerts = append(alerts, store.applyOutcomes(result)...); resultCount == 100 {
 			store.restoreFromCheckpoint()

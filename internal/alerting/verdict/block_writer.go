@@ -53,7 +53,7 @@ func (b *unwrittenBlock) encode() {
 	}
 	block := compress(b.entries)
 	b.writes = append(make([]kv.Entry, 0, 2+bucketCount+len(b.copies)), kv.Entry{Key: blockPrefix.WithNumber(b.number), Value: block})
-	b.writes = encoder.indexer.appendIndexEntries(b.writes, b.number, b.entries, b.hasAnyTenantIndex)
+	b.writes = encoder.indexer.appendIndexEntries(b.writes, b)
 	for _, copied := range b.copies {
 		write := kv.Entry{Key: copied.key}
 		switch {
