@@ -165,14 +165,14 @@ func (s *State) pageBreach(tracked *Cluster, added breach) *Record {
 
 // joinIncident adds to an open incident, which is announced if its receivers may not know that it is open.
 func (s *State) joinIncident(tracked *Cluster, open, added *Record) {
-	countBefore, tenantCountBefore := len(open.members.slots), len(open.Tenants)
+	countBefore, tenantsBefore := len(open.members.slots), open.Tenants
 	isRecurrence := open.recordRecurrence(s.Time)
 	tracked.mergeRecord(open, added, s.names)
 	if isRecurrence && s.isNewToPredecessor(added) && !open.Muted && !s.isMuted(added, s.Time) {
 		s.repeatOpening(open)
 	}
-	if open.Group != "" && len(open.Tenants) > tenantCountBefore {
-		s.extendGroup(open)
+	if open.Group != "" && len(open.Tenants) > len(tenantsBefore) {
+		s.extendGroup(open, subtractSorted(open.Tenants, tenantsBefore))
 	}
 	if len(open.members.slots)/expiryInterval > countBefore/expiryInterval {
 		tracked.forgetExpiredMembers(open, s.Time.Add(-s.Settings.Incidents.GetResolveAfter()))

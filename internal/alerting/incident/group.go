@@ -187,24 +187,23 @@ func (s *State) addGroupMember(group, added *Record) (hasNewTenant bool) {
 	group.Membership.Clusters[name] = listed
 	group.Membership.OpenCount++
 	group.UpdatedAt, added.Group = s.Time, group.ID
-	return s.addGroupTenants(group, added)
+	return s.addGroupTenants(group, name, added.Tenants)
 }
 
 // extendGroup follows the addition of tenants to an open member. The next review updates its group.
-func (s *State) extendGroup(member *Record) {
+func (s *State) extendGroup(member *Record, tenants []string) {
 	s.prepareChange("")
 	group := s.recordsByID[member.Group]
-	group.Membership.NeedsUpdate = s.addGroupTenants(group, member) || group.Membership.NeedsUpdate
+	group.Membership.NeedsUpdate = s.addGroupTenants(group, member.getClusterName(), tenants) || group.Membership.NeedsUpdate
 }
 
-// addGroupTenants has the result of addGroupMember.
-func (s *State) addGroupTenants(group, added *Record) (hasNewTenant bool) {
-	name := added.getClusterName()
+// addGroupTenants takes the tenants of a member in the cluster name, and has the result of addGroupMember.
+func (s *State) addGroupTenants(group *Record, name string, tenants []string) (hasNewTenant bool) {
 	listed := group.Membership.Clusters[name]
 	merged := Record{Incident: api.Incident{Tenants: listed.Tenants}}
-	merged.AddTenants(added.Tenants)
+	merged.AddTenants(tenants)
 	countBefore := len(group.Tenants)
-	group.addTenants(added.Tenants, s.names)
+	group.addTenants(tenants, s.names)
 	hasNewTenant = len(group.Tenants) > countBefore
 	for _, cursor := range s.Cursors {
 		// Such a webhook has been told only of the tenants in the clusters that it selects.
