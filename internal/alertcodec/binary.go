@@ -21,11 +21,8 @@ func AppendBinary(buffer []byte, visit func(Coder)) []byte {
 	w := binaryWriters.Get().(*binaryWriter)
 	visit(w)
 	buffer = append(buffer, w.data...)
-	// Clearing a map takes time in proportion to the largest size that it has had.
-	if w.data, w.listCount = w.data[:0], 0; len(w.texts) > maxReusedTextCount {
-		w.texts = map[string]uint64{}
-	}
-	clear(w.texts)
+	w.data, w.listCount = w.data[:0], 0
+	w.texts.reset()
 	clear(w.lists)
 	binaryWriters.Put(w)
 	return buffer
@@ -42,16 +39,14 @@ func AppendPlainBinary(buffer []byte, visit func(Coder)) []byte {
 
 var plainWriters = sync.Pool{New: func() any { return new(binaryWriter) }}
 
-const maxReusedTextCount = 2048
-
 var binaryWriters = sync.Pool{New: func() any {
-	return &binaryWriter{texts: map[string]uint64{}, lists: map[api.ConditionKey]writtenList{}}
+	return &binaryWriter{texts: new(textTable), lists: map[api.ConditionKey]writtenList{}}
 }}
 
 type binaryWriter struct {
 	data []byte
-	// texts has the number of each string so far, from 1. It and lists are nil in AppendPlainBinary.
-	texts map[string]uint64
+	// texts and lists are nil in AppendPlainBinary.
+	texts *textTable
 	// lists has the last list of names for each key, and listCount is the number of all that are not empty.
 	lists     map[api.ConditionKey]writtenList
 	listCount uint64
@@ -71,11 +66,10 @@ func (w *binaryWriter) appendText(text string) {
 		return
 	}
 	if w.texts != nil {
-		if number, found := w.texts[text]; found {
+		if number, found := w.texts.findOrAdd(text); found {
 			w.appendUint(2 * number)
 			return
 		}
-		w.texts[text] = uint64(len(w.texts)) + 1
 		if !utf8.ValidString(text) {
 			text = string([]rune(text)) // As in JSON, each invalid byte becomes U+FFFD.
 		}

@@ -74,6 +74,11 @@ func BenchmarkPublication(b *testing.B) {
 			measureStage(b, func(*cluster.Result, time.Time) {}, func() {})
 		}
 	})
+	b.Run("encode", func(b *testing.B) {
+		for b.Loop() {
+			measureStage(b, func(result *cluster.Result, _ time.Time) { result.Encode() }, func() {})
+		}
+	})
 	b.Run("store", func(b *testing.B) {
 		for b.Loop() {
 			directory := b.TempDir()
