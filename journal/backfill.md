@@ -35,7 +35,7 @@ even an orderly rolling restart reached the old reconstruction, which listed the
 
 - **Holes times kinds.** With 20,000 pods and 100 holes a second, 3,742 revisions took 76 s for 16 kinds, at a load average of about 100 on 32 cores. The rate limit alone would allow about 26 s.
   No read-only request shows that a hole was another kind's write, except a watch of that kind, which the default permissions lack.
-- **The floor after a power loss** is the ping's 1.5 s, and then 1 to 2.25 s for the first bookmark of a new watch. A shorter ping timeout would close healthy connections on a slow link.
+- **The floor after a power loss** was the ping's 1.5 s, and then 1 to 2.25 s for the first bookmark of a new watch. A shorter ping timeout would close healthy connections on a slow link.
 
 ## Traces waited behind counts
 
@@ -69,16 +69,43 @@ It is slow only where no built-in followed kind was written for long, because it
 **What remains** is holes times kinds. At the limit of 2,000 requests a second, 100 holes a second and 20 kinds, an agent needs as long to recover as it was stopped.
 [Tracing Leases](bugs/backfill-counts-every-kind-at-each-lease.md) explains most holes with one request instead of 20, and needs a further permission.
 
-## The floor after a power loss
+## The floor after a power loss, in release 0.3.0
 
 A commit can wait up to 1.25 s for a bookmark that the failed server never sends, then 1.5 s for the ping, and then up to 2.25 s for the first bookmark of a new watch. That is 5 s.
 A watch gets no earlier bookmark: the API server sends one 2 s before a timeout, and none for a timeout of 2 s or less.
 The benchmark `power-loss` cuts the second server as soon as the first has returned, which can be before that bookmark, and gave 5.5 and 5.9 s. With 5 s between the failures, `isolated-power-loss` gave 4.7 s.
 Counting instead of waiting for the bookmark would take 1.5 s for 150 holes, so it gains nothing. A ping after 0.25 s would gain as much, but closes the connection after a shorter stall, and was not tried.
 
+## Under five seconds
+
+The floor above equals the promise, so any list broke it. Three changes were made together:
+
+| Change | Expected gain |
+|---|---|
+| Pings follow 0.15 s of silence. After 0.4 s a new connection is tried, and replaces the silent one only if it answers first. The ping's timeout still ends at 1.5 s, so no slow link loses its connection. | 1.1 s of the floor |
+| Watches restart at once after any failed connection. They did so only after a ping's timeout, so a replaced connection cost up to one more interval. | Up to 0.9 s |
+| Short watches run beside a backfill, so the wait for the first bookmark no longer follows it. | The shorter of the two |
+
+The longest time to an alert, in seconds, alternately on an otherwise idle machine of 32 vCPUs. In the third pair the host withheld over 200 s of CPU time from each run.
+
+| Fault | 57484ef7 | 6e530a0b |
+|---|---|---|
+| `power-loss` | 6.8, 8.1, 5.5 | 3.7, 4.7, 3.7 |
+| `freeze` | 5.4, 5.8, 4.8 | 4.6, 4.7, 4.6 |
+| `rolling-restart` | 3.2, 2.5, 2.9 | 2.7, 2.6, 2.7 |
+
+The changes were not timed one by one. The first two ran once without the third at a load average of 150, where the backfill of PodGroups took 1.3 to 6.4 s instead of 0.5: 7.1, 5.7 and 5.3 s in the order of the table, against 7.6 and 9.6, 6.0 and 5.7 before.
+That run showed the third. It also shows that the promise does not hold while the API servers are starved of CPU time.
+
+**What remains.** A balancer gives a frozen server connections until its health check times out. The new connection can reach it too, and the ping's timeout then decides, which probably explains why `freeze` gained least.
+
+**Not built.** A shorter timeout for pings would close healthy connections on a slow link. Watches on a second connection would double the events that API servers send, and a balancer can select the same server for both.
+
+**Cost.** An idle connection sends about seven pings a second instead of two. An API server that stalls for 0.4 s while another answers is left, after which the agent lists each kind once.
+
 ## Recovery times of earlier builds
 
-[Performance](../docs/reference/performance.md#kubernetes) has the current figures of `BenchmarkAPIServerFailure`. Each figure here is one run on 32 vCPUs that had other load, and the builds did not run at equal loads.
+[Performance](../docs/reference/performance.md#failures-of-api-servers) has the current figures of `BenchmarkAPIServerFailure`. Each figure here is one run on 32 vCPUs that had other load, and the builds did not run at equal loads.
 
 | Failure | Measure | 198df3b1 | With the later changes |
 |---|---|---|---|
