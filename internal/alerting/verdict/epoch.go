@@ -264,7 +264,12 @@ func (c *epoch) hasRetainedVerdict(version int64) (bool, error) {
 	if version <= c.ExpiredVersion {
 		return containsAny(version, version, &c.Late.Ordinals)
 	}
-	return containsAny(version, version, &c.Evaluated, &c.Unchecked)
+	hasVerdict, err := containsAny(version, version, &c.Unchecked, &c.Evaluated)
+	if kv.IsLost(err) { // Outside the lost windows the chain had every action that it did not skip.
+		isInLostWindow, err := c.overlapsLostWindow(version, version)
+		return !isInLostWindow, err
+	}
+	return hasVerdict, err
 }
 
 // hasSameBlocks reports that nothing has deleted blocks of the epoch between the copies c and other.

@@ -61,6 +61,12 @@ func (s *Store) CheckFetched(result *cluster.Result, isCorrection bool) error {
 			return err
 		}
 		versions := slices.DeleteFunc(slices.Clone(outcome.Unmatched), func(version int64) bool { return version <= c.ExpiredVersion })
+		for _, version := range versions {
+			// hasRetainedVerdict decides without a lost block.
+			if _, _, err := c.Evaluated.Get(version); err != nil && !kv.IsLost(err) {
+				return err
+			}
+		}
 		if isCorrection || len(c.DisputedWindows) > 0 {
 			var alertVersions []int64
 			for index := range outcome.Alerts {
@@ -69,10 +75,9 @@ func (s *Store) CheckFetched(result *cluster.Result, isCorrection bool) error {
 			if err := checkBlocksFetched(&c.Violations, alertVersions); err != nil {
 				return err
 			}
-			versions = slices.Concat(versions, outcome.Evaluated, outcome.Unchecked)
-		}
-		if err := checkBlocksFetched(&c.Evaluated, versions); err != nil {
-			return err
+			if err := checkBlocksFetched(&c.Evaluated, slices.Concat(outcome.Evaluated, outcome.Unchecked)); err != nil {
+				return err
+			}
 		}
 	}
 	return nil

@@ -17,9 +17,25 @@ var AllKeys = Span{Start: Key{0}, End: Key{0xff}}
 type NotFetchedError struct {
 	// Span is missing, and starts at the first key that the read needs.
 	Span Span
+	// IsLost says that every peer lacks that key too.
+	IsLost bool
 }
 
-func (e *NotFetchedError) Error() string { return ErrNotFetched.Error() }
+func (e *NotFetchedError) Error() string {
+	if e.IsLost {
+		return "no node of the cell has that history, because every disk that had it was replaced"
+	}
+	return ErrNotFetched.Error()
+}
+
+// IsLost reports whether err is a NotFetchedError whose entries no peer can deliver.
+func IsLost(err error) bool {
+	if err == nil {
+		return false
+	}
+	notFetched, isNotFetched := errors.AsType[*NotFetchedError](err)
+	return isNotFetched && notFetched.IsLost
+}
 
 // Unwrap returns ErrNotFetched.
 func (e *NotFetchedError) Unwrap() error { return ErrNotFetched }
@@ -32,9 +48,11 @@ type sealedSpans struct {
 	// changeMutex is held for writing while entries are unsealed or filled in, and for reading while they are
 	// copied. It is held during disk I/O.
 	changeMutex sync.RWMutex
-	// mutex guards the next two fields. It is never held during disk I/O.
+	// mutex guards the following fields. It is never held during disk I/O.
 	mutex           sync.Mutex
 	sealed, missing spanSet
+	// lost has the spans of MarkLost. It is not stored, and only its missing keys count.
+	lost spanSet
 }
 
 func (s *sealedSpans) remove(span Span) {
@@ -69,9 +87,23 @@ func (s *Store) ListMissing(span Span) []SealedSpan {
 // CheckFetched returns a NotFetchedError if the store lacks a part of span. It does no I/O.
 func (s *Store) CheckFetched(span Span) error {
 	if missing, found := s.findMissing(span); found {
-		return &NotFetchedError{missing}
+		return s.newNotFetchedError(missing)
 	}
 	return nil
+}
+
+// MarkLost records that every peer lacks span too. Its entries stay missing, and Fill still takes them.
+func (s *Store) MarkLost(span Span) {
+	s.spans.mutex.Lock()
+	defer s.spans.mutex.Unlock()
+	s.spans.lost.add(SealedSpan{Span: span})
+}
+
+func (s *Store) newNotFetchedError(missing Span) *NotFetchedError {
+	s.spans.mutex.Lock()
+	defer s.spans.mutex.Unlock()
+	first, end := s.spans.lost.findOverlap(Span{Start: missing.Start, End: missing.Start.successor()})
+	return &NotFetchedError{Span: missing, IsLost: first < end}
 }
 
 // findMissing returns the first missing span that overlaps span, from span.Start on.

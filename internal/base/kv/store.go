@@ -181,7 +181,7 @@ func (s *Store) read(start, end Key, limit int) (entries []Entry, err error) {
 		return err
 	})
 	if err == nil && isMissing && len(entries) == 0 {
-		return nil, &NotFetchedError{missing}
+		return nil, s.newNotFetchedError(missing)
 	}
 	return entries, err
 }

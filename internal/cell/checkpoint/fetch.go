@@ -1,6 +1,7 @@
 package checkpoint
 
 import (
+	"bytes"
 	"maps"
 	"slices"
 	"time"
@@ -36,6 +37,8 @@ type FetchOptions struct {
 	Stores []Store
 	// ListPeers returns the peers to ask, best first.
 	ListPeers func() []string
+	// CountPeers returns the number of the other members, including the unreachable ones.
+	CountPeers func() int
 	// ListAwaited returns the spans for which evaluation or publication waits. They come first.
 	ListAwaited func() []StoreSpan
 	// OnFilled follows each part that was written.
@@ -45,13 +48,14 @@ type FetchOptions struct {
 // Fetch fills the missing spans of the live stores from any peers that have them, until none is left or Stop is called.
 // Its methods must be called on the loop.
 //
-// A span that no peer has any more is asked for again and again, until this node deletes it too.
+// A span that no peer has any more is asked for again and again, until this node deletes it too. If every peer reports
+// that span as missing, it is marked as lost, so that evaluation and publication continue without it.
 type Fetch struct {
 	*Transfer
 	FetchOptions
 	// requests is in the order of sending. Their spans are disjoint.
 	requests      []*fetchRequest
-	refusals      map[refusal]time.Duration // to the time of its end
+	refusals      map[refusal]refusalState
 	nextRequestAt time.Duration
 	isPaused      bool
 }
@@ -69,9 +73,15 @@ type fetchRequest struct {
 // refusal is keyed by the end of a span, which stays as the span is filled from its start.
 type refusal struct{ peer, store, end string }
 
+type refusalState struct {
+	endsAt time.Duration
+	// missing is the requested span if the peer has reported it as missing.
+	missing kv.Span
+}
+
 // StartFetch replaces the running fetch.
 func (t *Transfer) StartFetch(options FetchOptions) *Fetch {
-	t.fetch = &Fetch{Transfer: t, FetchOptions: options, refusals: map[refusal]time.Duration{}}
+	t.fetch = &Fetch{Transfer: t, FetchOptions: options, refusals: map[refusal]refusalState{}}
 	t.fetch.poll()
 	return t.fetch
 }
@@ -96,7 +106,7 @@ func (f *Fetch) poll() {
 		return
 	}
 	now := f.platform.Clock.Elapsed()
-	maps.DeleteFunc(f.refusals, func(_ refusal, endsAt time.Duration) bool { return now >= endsAt })
+	maps.DeleteFunc(f.refusals, func(_ refusal, state refusalState) bool { return now >= state.endsAt })
 	for _, request := range slices.Clone(f.requests) {
 		if !request.isAnswered && now >= request.deadline {
 			f.refuse(request)
@@ -106,9 +116,27 @@ func (f *Fetch) poll() {
 	f.platform.Loop.PostAfter(pollInterval, f.poll)
 }
 
+func (r *fetchRequest) getRefusalKey() refusal { return refusal{r.peer, r.Store, string(r.End)} }
+
 func (f *Fetch) refuse(request *fetchRequest) {
-	f.refusals[refusal{request.peer, request.Store, string(request.End)}] = f.platform.Clock.Elapsed() + refusalDuration
+	f.refusals[request.getRefusalKey()] = refusalState{endsAt: f.platform.Clock.Elapsed() + refusalDuration}
 	f.removeRequest(request)
+}
+
+// recordMissing follows refuse. It marks as lost what all peers have reported as missing within refusalDuration.
+func (f *Fetch) recordMissing(request *fetchRequest) {
+	key := request.getRefusalKey()
+	f.refusals[key] = refusalState{endsAt: f.refusals[key].endsAt, missing: request.Span}
+	lost, peerCount := request.Span, 0
+	for _, key.peer = range f.ListPeers() {
+		if common, overlaps := lost.Intersect(f.refusals[key].missing); overlaps {
+			lost = common
+			peerCount++
+		}
+	}
+	if peerCount >= f.CountPeers() {
+		request.target.MarkLost(lost)
+	}
 }
 
 func (f *Fetch) removeRequest(request *fetchRequest) {
@@ -170,6 +198,9 @@ func (f *Fetch) handleReply(message header, payload []byte) {
 	request := f.requests[index]
 	if message.Kind != kindEntries {
 		f.refuse(request)
+		if message.IsMissing {
+			f.recordMissing(request)
+		}
 		f.sendRequests()
 		return
 	}
@@ -208,6 +239,11 @@ func (t *Transfer) serveFetch(peer string, request header) {
 	source := t.options.FindStore(request.Span.Store)
 	if source == nil || t.pendingReads >= maxPendingReads {
 		t.send(peer, header{Kind: kindUnavailable, DownloadID: request.DownloadID}, nil)
+		return
+	}
+	if missing := source.ListMissing(request.Span.Span); len(missing) == 1 &&
+		bytes.Equal(missing[0].Start, request.Span.Start) && bytes.Equal(missing[0].End, request.Span.End) {
+		t.send(peer, header{Kind: kindUnavailable, DownloadID: request.DownloadID, IsMissing: true}, nil)
 		return
 	}
 	t.pendingReads++

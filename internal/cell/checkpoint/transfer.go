@@ -46,6 +46,8 @@ type header struct {
 	Sequence       uint64      `json:"sequence,omitempty"`
 	Chunk          chunk       `json:"chunk,omitzero"`
 	Span           StoreSpan   `json:"span,omitzero"`
+	// IsMissing, in the refusal of a fetch, says that the sender has yet to fetch the whole span itself.
+	IsMissing bool `json:"missing,omitempty"`
 }
 
 // chunk is up to chunkBytes of one file, which any checkpoint of the sender may have.

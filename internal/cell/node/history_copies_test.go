@@ -6,6 +6,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/to-harbor/plimsoll/api"
+	"github.com/to-harbor/plimsoll/internal/base/kv"
 	"github.com/to-harbor/plimsoll/internal/base/platform/simulated"
 )
 
@@ -70,8 +72,8 @@ func TestOptionalDownloadIsDiscardedIfAPeerStopsServing(t *testing.T) {
 	c.requireChecked(c.lastVersion)
 }
 
-func TestOpenBugDuplicateOfLostHistoryStopsItsCluster(t *testing.T) {
-	c := startCellWithHistory(t)
+// replaceAllDisksWithoutFetch loses the sealed history.
+func (c *testCell) replaceAllDisksWithoutFetch() {
 	for _, name := range []string{"n3", "n2"} {
 		c.replaceDiskWithoutFetch(name)
 	}
@@ -79,13 +81,60 @@ func TestOpenBugDuplicateOfLostHistoryStopsItsCluster(t *testing.T) {
 	c.startNodes("n1")
 	c.waitUntilReady(c.names...)
 	c.isFetchBlocked = false
-	c.appendActions("n1", time.Second)
-	c.RunFor(time.Second)
-	require.Equal(t, c.lastVersion, c.getClusterStatus("n1", testCluster).CheckedVersion)
+}
 
-	require.NoError(t, c.submitActions("n1", buildActions(100, 100)...))
-	c.appendBatch(1)
-	c.RunFor(20 * time.Second)
-	require.Less(t, c.getClusterStatus("n1", testCluster).CheckedVersion, c.lastVersion, "the bug is fixed: remove its known issue")
+func TestDuplicateOfLostHistoryDoesNotStopItsCluster(t *testing.T) {
+	for name, prepare := range map[string]func(*testCell){"lost digest": func(*testCell) {}, "expired digest": (*testCell).expireDigests} {
+		t.Run(name, func(t *testing.T) {
+			c := startCellWithHistory(t)
+			prepare(c)
+			c.replaceAllDisksWithoutFetch()
+			require.NoError(t, c.submitActions("n1", buildActions(100, 100)[0], buildAction(testCluster, "conflicting", 201), buildHeartbeat(testCluster, 300)))
+			c.appendBatch(1)
+			c.RunFor(3 * time.Second)
+			// A node that replays the duplicate comes to the same result.
+			c.machines["n2"].CutPower()
+			c.startNodes("n2")
+			c.waitUntilReady("n2")
+			c.appendActions("n1", 3*time.Second)
+			c.RunFor(time.Second)
+			for _, name := range c.names {
+				require.Equal(t, c.lastVersion, c.getClusterStatus(name, testCluster).CheckedVersion)
+				require.False(t, c.nodes[name].hasMismatched)
+				store, err := c.nodes[name].Verdicts()
+				require.NoError(t, err)
+				if result, err := store.Window(testCluster, 201, 201); !kv.IsLost(err) {
+					require.NoError(t, err)
+					require.Equal(t, api.WindowUnchecked, result)
+				}
+			}
+		})
+	}
+}
+
+func TestHistoryOfAStoppedNodeIsNotLost(t *testing.T) {
+	c := startCellWithHistory(t)
+	for _, name := range []string{"n3", "n2"} {
+		c.replaceDiskWithoutFetch(name)
+	}
+	c.killNode("n1")
+	c.isFetchBlocked = false
+	c.RunFor(3 * time.Second)
+	require.NoError(t, c.submitActions("n2", buildAction(testCluster, "conflicting", 201)))
+	c.RunFor(5 * time.Second)
+	c.startNodes("n1")
+	c.requireEqualEvaluation()
+	require.Equal(t, []api.SourceFault{{Version: 201, Kind: api.FaultConflictingDuplicate}}, c.getClusterStatus("n2", testCluster).SourceFaults)
+}
+
+func TestOpenBugReplacementOfAllDisksLosesHistory(t *testing.T) {
+	c := startCellWithHistory(t)
+	c.replaceAllDisksWithoutFetch()
+	c.RunFor(3 * time.Second)
+	store, err := c.nodes["n1"].Verdicts()
+	require.NoError(t, err)
+	_, err = store.FindAlert(testCluster, violationPeriod)
+	require.True(t, kv.IsLost(err), "the bug is fixed: remove its known issue: %v", err)
+	require.ErrorIs(t, c.nodes["n1"].CheckHistory(), ErrUnavailable)
 	t.Skip("expected failure")
 }

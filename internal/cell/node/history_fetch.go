@@ -27,7 +27,7 @@ var errRepairing = fmt.Errorf("%w: it is still fetching older history from its p
 type historyFetch struct {
 	// fetch is set while there is a pipeline.
 	fetch *checkpoint.Fetch
-	// awaitingClusters are loaded again once the digests that they need are there.
+	// awaitingClusters are loaded again once the digests that they need are there, or lost.
 	awaitingClusters []awaitingCluster
 	// awaitedSince is the last time at which the pipeline waited for nothing, or got a part of what it waited for.
 	awaitedSince time.Duration
@@ -64,6 +64,7 @@ func (l *loader) startFetch() {
 	l.historyFetch = historyFetch{awaitedSince: l.Clock.Elapsed(), lastFilledAt: l.Clock.Elapsed()}
 	l.fetch = l.transfer.StartFetch(checkpoint.FetchOptions{
 		Stores: listStores(l.pipeline), ListPeers: l.listFetchSources, ListAwaited: l.listAwaitedSpans, OnFilled: l.observeFill,
+		CountPeers: func() int { return len(l.peers.members) - 1 },
 	})
 	l.storage.isRepaired = l.fetch.IsComplete()
 }
@@ -128,11 +129,12 @@ func (l *loader) awaitDigests(failure pipeline.ClusterFailure) bool {
 func (l *loader) resumeAwaitingClusters() {
 	blocks := l.findStore(blocksDirectoryName)
 	l.awaitingClusters = slices.DeleteFunc(l.awaitingClusters, func(awaiting awaitingCluster) bool {
-		isFetched := blocks.CheckFetched(awaiting.span) == nil
-		if isFetched {
+		err := blocks.CheckFetched(awaiting.span)
+		canResume := err == nil || kv.IsLost(err)
+		if canResume {
 			l.failedClusters = append(l.failedClusters, awaiting.name)
 		}
-		return isFetched
+		return canResume
 	})
 	l.reloadFailedClusters()
 }

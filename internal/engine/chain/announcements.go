@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/to-harbor/plimsoll/api"
+	"github.com/to-harbor/plimsoll/internal/base/kv"
 )
 
 // maxAnnouncedCount bounds State.Announced. It exceeds the heartbeats of two default gap timeouts.
@@ -50,6 +51,9 @@ func (c *Chain) AddLateHeartbeats(arrivals []Arrival) {
 func (c *Chain) checkLateHeartbeats() error {
 	for _, version := range c.lateHeartbeats {
 		_, hasAction, err := c.findDigest(version)
+		if kv.IsLost(err) { // This is the case of a version up to Horizon.
+			continue
+		}
 		if err != nil {
 			return err
 		}

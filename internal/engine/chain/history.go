@@ -55,6 +55,10 @@ func (c *Chain) matchArrival(arrival entry) error {
 		return nil
 	}
 	firstDigest, found, err := c.findDigest(arrival.version)
+	if kv.IsLost(err) { // Every node lacks the same digests, so all treat them as expired.
+		c.output.Unmatched = append(c.output.Unmatched, arrival.version)
+		return nil
+	}
 	if err != nil {
 		return err
 	}
