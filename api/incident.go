@@ -115,6 +115,11 @@ type Silence struct {
 	// ID is chosen by the client, so that a repeated request creates one silence.
 	ID string `json:"id"`
 	IncidentFilter
+	// CopyOf is the ID of another cell's silence of all its clusters. This silence continues it for Clusters, which have
+	// moved here, and ends when it does.
+	CopyOf   string   `json:"copy_of,omitempty"`
+	Clusters []string `json:"clusters,omitempty"`
+
 	End     time.Time    `json:"end"`
 	Created OperatorNote `json:"created"`
 	// Expired is set if an operator ended the silence early.

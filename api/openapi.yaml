@@ -1825,6 +1825,8 @@ components:
           required: [id, end, created]
           properties:
             id: {type: string}
+            copy_of: {type: string, description: The ID of another cell's silence of all its clusters. This silence ends when that one does.}
+            clusters: {type: array, items: {type: string}, description: The moved clusters to which a copy applies.}
             end: {$ref: "#/components/schemas/Time"}
             created: {$ref: "#/components/schemas/OperatorNote"}
             expired: {$ref: "#/components/schemas/OperatorNote"}

@@ -79,6 +79,8 @@ type Cells interface {
 	GetLoad(ctx context.Context, cell string) (Load, error)
 	// ListLoads returns the loads of the cells that answer promptly.
 	ListLoads(ctx context.Context) map[string]Load
+	// ListSilences returns the silences of cell, including the ended ones.
+	ListSilences(ctx context.Context, cell string) ([]api.Silence, error)
 	// ScanAlerts passes visit the alerts of cell above the seq after.
 	ScanAlerts(ctx context.Context, cell string, after uint64, visit func(api.Alert) error) error
 	// ScanClusterAlerts passes visit the fleet's alerts of the cluster name. It fails unless every cell answers.

@@ -55,6 +55,7 @@ func (m *Mover) ListTasks() []Task {
 		Task{TermInterval, runOnLeader(m.ExchangeTerms), "cannot record the terms of other cells"},
 		Task{reachabilityInterval, runOnLeader(m.WatchCells), "cannot record which cells are unreachable"},
 		Task{balanceInterval, runOnLeader(m.Balance), "cannot move a cluster off an overloaded cell"},
+		Task{silenceCopyInterval, runOnLeader(m.expireSilenceCopies), "cannot learn whether the originals of copied silences have ended"},
 		Task{Interval: TermInterval, Run: runOnLeader(m.NotifyPredecessors)},
 		Task{Interval: ReconcileInterval, Run: m.runFirstSync},
 		Task{Interval: followerSyncInterval, Run: runOnLeader(m.askOtherCells)},

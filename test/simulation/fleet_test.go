@@ -262,6 +262,14 @@ func (f *testFleet) ScanAlerts(ctx context.Context, cell string, after uint64, v
 	return err
 }
 
+func (f *testFleet) ListSilences(ctx context.Context, cell string) (silences []api.Silence, err error) {
+	err = f.callMember(ctx, cell, func(member *fleetMember) error {
+		silences = member.incidents.ListSilences()
+		return nil
+	})
+	return silences, err
+}
+
 func (f *testFleet) ScanClusterAlerts(ctx context.Context, name string, visit func(cell string, alert api.Alert) error) error {
 	var feeds []func() error
 	for _, cell := range f.cellNames {

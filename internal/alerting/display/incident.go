@@ -188,7 +188,7 @@ func WriteSilenceTable(w io.Writer, silences []api.Silence) error {
 			expiredBy = cmp.Or(silence.Expired.By, "an operator")
 		}
 		rows = append(rows, []string{
-			silence.ID, FormatFilter(silence.IncidentFilter), silence.End.UTC().Format(time.DateTime), silence.Created.By, expiredBy, silence.Created.Comment,
+			silence.ID, FormatSilenceScope(silence), silence.End.UTC().Format(time.DateTime), silence.Created.By, expiredBy, silence.Created.Comment,
 		})
 	}
 	return WriteTable(w, rows)
@@ -203,4 +203,19 @@ func FormatFilter(filter api.IncidentFilter) string {
 		}
 	}
 	return strings.Join(parts, ", ")
+}
+
+// FormatSilenceScope is FormatFilter, with the original and the first clusters of a copy.
+func FormatSilenceScope(silence api.Silence) string {
+	const maxListedClusterCount = 3
+	text := FormatFilter(silence.IncidentFilter)
+	if silence.CopyOf == "" {
+		return text
+	}
+	listed := silence.Clusters[:min(len(silence.Clusters), maxListedClusterCount)]
+	text += " in " + strings.Join(listed, ", ")
+	if omittedCount := len(silence.Clusters) - len(listed); omittedCount > 0 {
+		text += fmt.Sprintf(" and %d more", omittedCount)
+	}
+	return text + " (copy of " + silence.CopyOf + ")"
 }

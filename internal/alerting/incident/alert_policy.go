@@ -79,7 +79,8 @@ func (s *State) isAlertSilenced(alert *api.Alert, rule api.Rule) bool {
 		return slices.ContainsFunc(s.Silences, func(silence api.Silence) bool {
 			filter := api.AlertFilter{Cluster: silence.Cluster, Node: silence.Node, Since: silence.Created.At, Until: silence.End}
 			// filter.Tenant would match any alert whose list of tenants is full.
-			return cmp.Or(silence.Rule, rule) == rule && filter.Matches(part) && (silence.Tenant == "" || part.ListsTenant(silence.Tenant))
+			return cmp.Or(silence.Rule, rule) == rule && filter.Matches(part) && (silence.Tenant == "" || part.ListsTenant(silence.Tenant)) &&
+				isInSilenceScope(&silence, part.Cluster)
 		})
 	}
 	// A silence of one node does not cover a list of nodes.

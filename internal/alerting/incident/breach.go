@@ -356,12 +356,14 @@ func (s *State) isMuted(record *Record, at time.Time) bool {
 		return true
 	}
 	coversEverySubject := func(silence api.Silence) bool {
-		return at.Before(silence.End) && silence.Tenant == "" && record.matchesSubject(&silence.IncidentFilter, &api.IncidentSubject{})
+		return at.Before(silence.End) && silence.Tenant == "" && record.matchesSubject(&silence.IncidentFilter, &api.IncidentSubject{}) &&
+			isInSilenceScope(&silence, record.Cluster)
 	}
 	return slices.ContainsFunc(s.Silences, coversEverySubject) || !record.hasMember(func(member Member) bool {
 		isSilenced := slices.ContainsFunc(s.Silences, func(silence api.Silence) bool {
 			hasTenant := silence.Tenant == "" || member.Tenants == nil || slices.Contains(member.Tenants, silence.Tenant)
-			return at.Before(silence.End) && hasTenant && record.matchesSubject(&silence.IncidentFilter, &member.IncidentSubject)
+			return at.Before(silence.End) && hasTenant && record.matchesSubject(&silence.IncidentFilter, &member.IncidentSubject) &&
+				isInSilenceScope(&silence, record.Cluster)
 		})
 		return !isSilenced && !s.Settings.IsMuted(record.Cluster, member.Rule, at)
 	})

@@ -6,6 +6,8 @@ import (
 	"errors"
 	"fmt"
 	"time"
+
+	"github.com/to-harbor/plimsoll/api"
 )
 
 // The errors of a command that has no effect.
@@ -41,6 +43,8 @@ type command struct {
 	RecoveredAlertSeq uint64              `json:"recovered_alert_seq,omitempty"`
 	// LostAttachments accompanies Lost.
 	LostAttachments map[string]Attachment `json:"lost_attachments,omitempty"`
+	// ExpiredOriginals are expired silences of another cell, whose copies end.
+	ExpiredOriginals []api.Silence `json:"expired_originals,omitempty"`
 }
 
 // NewEmptyCommand returns a command without effect, whose commit shows that the control log can be written.
@@ -53,7 +57,7 @@ func (t *Tracker) ApplyCommand(payload []byte, at time.Time) (err error) {
 		return fmt.Errorf("decode the incident command: %w", err)
 	}
 	update := t.updateClusters
-	if committed.DataLoss != nil || committed.Operation != nil || committed.Lost != nil {
+	if committed.DataLoss != nil || committed.Operation != nil || committed.Lost != nil || committed.ExpiredOriginals != nil {
 		update = t.updateState
 	}
 	update(func(s *State) {
@@ -76,6 +80,8 @@ func (t *Tracker) ApplyCommand(payload []byte, at time.Time) (err error) {
 			s.finishRemoval(committed.Removed)
 		case committed.Operation != nil:
 			err = s.applyOperation(committed.Operation)
+		case committed.ExpiredOriginals != nil:
+			s.applyExpiredOriginals(committed.ExpiredOriginals)
 		case committed.HandOver != nil:
 			err = s.applyHandover(committed.HandOver)
 		case committed.Arrival != nil:

@@ -2,6 +2,7 @@ package incident_test
 
 import (
 	"strconv"
+	"strings"
 	"testing"
 	"time"
 
@@ -140,7 +141,7 @@ func TestSilencesMoveWithTheirCluster(t *testing.T) {
 	require.Len(t, source.tracker.ListSilences(), 2)
 	require.Len(t, target.tracker.ListSilences(), 2)
 	for _, silence := range target.tracker.ListSilences() {
-		require.Equal(t, "eu-1", silence.Cluster)
+		require.Equal(t, "eu-1", silence.Cluster+strings.Join(silence.Clusters, ","))
 	}
 
 	require.NoError(t, target.tracker.ExpireSilence(t.Context(), target, "own", target.buildWrite(api.OperatorNote{At: target.now})))
