@@ -175,6 +175,9 @@ func (m *Mover) acceptLaterLayout(ctx context.Context, sender identity, layout *
 	if lacksSuccession(&m.getState().CellMap, layout) {
 		return m.proposeCommand(ctx, command{Layout: layout})
 	}
+	if sender.Cell == layout.Directory && awaitsFormerDirectory(m.ownership.cell, m.ownership.Index().CellMap(), layout) {
+		return m.recordSeedSuccessor(ctx, layout)
+	}
 	merge := m.getState().buildLayoutMerge(layout)
 	if !m.isDirectory() || layout.Directory != m.ownership.cell || merge.Layout == nil {
 		return nil
@@ -315,6 +318,9 @@ func (m *Mover) rebuildDirectory(ctx context.Context, confirmedRevision uint64) 
 			err = newEmptyCellError(ErrUnavailable, cell.Name)
 		default:
 			err = errors.Join(m.resolveSecondOwners(ctx, report, ""), m.mergeReport(ctx, report))
+			if awaitsFormerDirectory(cell.Name, &report.CellMap, &layout) {
+				err = errors.Join(err, m.announceSuccession(ctx, cell.Name))
+			}
 		}
 		failures, reports = append(failures, err), append(reports, report)
 		isComplete = isComplete || m.getState().isWitness(cell.Name, report)

@@ -172,12 +172,12 @@ func (f *Failover) repeatStep(ctx context.Context, description string, run func(
 }
 
 func (f *Failover) moveDirectory(ctx context.Context) error {
-	if f.CellMap.Directory == f.Name {
-		if err := f.Survivor.ChangeCell(ctx, f.SurvivorName, api.CellChange{ReplacesDirectory: f.Name}); err != nil {
-			return err
-		}
-	} else if !slices.Contains(f.CellMap.FormerDirectories, f.Name) {
+	if f.CellMap.Directory != f.Name && !slices.Contains(f.CellMap.FormerDirectories, f.Name) {
 		return nil
+	}
+	// A repetition reaches a cell that has yet to join, and was down before.
+	if err := f.Survivor.ChangeCell(ctx, f.SurvivorName, api.CellChange{ReplacesDirectory: f.Name}); err != nil {
+		return err
 	}
 	directory, err := f.Survivor.FindDirectory(ctx)
 	if err == nil {

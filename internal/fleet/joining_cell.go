@@ -69,7 +69,7 @@ func (o *Ownership) getSeedStatus(index *cellmap.Index) (status api.Status, isSe
 }
 
 func (o *Ownership) newSeedError(subject string) error {
-	return fmt.Errorf("%w: %s waits for the directory in cell %s, which finds the cell that has its ledger", ErrUnavailable, subject, o.seed.Directory)
+	return fmt.Errorf("%w: %s waits for the directory in cell %s, which finds the cell that has its ledger", ErrUnavailable, subject, o.Index().CellMap().Directory)
 }
 
 // CheckListedCells fails if this cell knows only the cells of its file, the directory may list others, and an answer for the

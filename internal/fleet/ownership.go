@@ -130,7 +130,7 @@ func (o *Ownership) publishState() {
 	}
 	cellMap := o.applied.CellMap
 	if cellMap.Revision == 0 || o.cell == "" {
-		cellMap = o.seed
+		cellMap = o.applied.SeedSuccessor.applyTo(o.seed)
 		cellMap.Moves = o.applied.Moves
 	}
 	if o.cell != "" {

@@ -36,6 +36,9 @@ type state struct {
 	// RestoredServers is set only in a restored directory, from its first edit until it is complete.
 	RestoredServers *restoredServers `json:"restored_servers,omitempty"`
 
+	// SeedSuccessor replaces the directory of the file until the cell has a layout.
+	SeedSuccessor *seedSuccessor `json:"seed_successor,omitempty"`
+
 	Authority membership.Authority `json:"authority,omitzero"`
 	// FormerServers lists where the instances that this one has replaced may start again.
 	FormerServers []string `json:"former_servers,omitempty"`
@@ -102,6 +105,8 @@ type command struct {
 	// ReplacedRevision, unless it is 0, is the only one that Layout replaces. RestoredServers takes effect with Layout.
 	ReplacedRevision uint64           `json:"replaced_revision,omitempty"`
 	RestoredServers  *restoredServers `json:"restored_servers,omitempty"`
+	// SeedSuccessor replaces one of a lower revision, unless the cell has a layout.
+	SeedSuccessor *seedSuccessor `json:"seed_successor,omitempty"`
 	// Each of Moves replaces an older record, but only the one in Expected if that has its name.
 	Moves    map[string]api.Move `json:"moves,omitempty"`
 	Expected map[string]api.Move `json:"expected,omitempty"`
@@ -139,8 +144,11 @@ func (s *state) applyCommand(c *command) error {
 		}
 		s.CellMap = *c.Layout
 		s.Moves = moves
-		s.RestoredServers = c.RestoredServers
+		s.RestoredServers, s.SeedSuccessor = c.RestoredServers, nil
 		s.FormerServers = slices.Compact(slices.Sorted(slices.Values(slices.Concat(s.FormerServers, c.FormerServers))))
+	}
+	if c.SeedSuccessor != nil && s.Revision == 0 && (s.SeedSuccessor == nil || s.SeedSuccessor.Revision < c.SeedSuccessor.Revision) {
+		s.SeedSuccessor = c.SeedSuccessor
 	}
 	if c.Authority != nil {
 		s.Authority = s.Authority.ApplyChange(*c.Authority)

@@ -45,6 +45,7 @@ func (m *Mover) takeOverDirectory(ctx context.Context, name string, change api.C
 	case name != m.ownership.cell || name == lost || !reflect.DeepEqual(change, api.CellChange{ReplacesDirectory: lost}):
 		return fmt.Errorf("%w: replaces_directory names another cell, applies to the answering cell %s, and has no further field", ErrInvalid, m.ownership.cell)
 	case slices.Contains(s.FormerDirectories, lost) && s.Directory != lost:
+		m.announceToJoiningCells(ctx)
 		return nil
 	case s.Directory != lost:
 		return fmt.Errorf("%w: the directory is in cell %s, not in cell %.100q", ErrConflict, s.Directory, lost)
@@ -79,7 +80,11 @@ func (m *Mover) takeOverDirectory(ctx context.Context, name string, change api.C
 		newest.Directory, newest.FormerDirectories = name, append(newest.FormerDirectories, lost)
 		newest.Revision += successionRevisions * uint64(1+findCellIndex(newest, name))
 	}
-	return m.proposeCommand(ctx, command{Layout: newest})
+	if err := m.proposeCommand(ctx, command{Layout: newest}); err != nil {
+		return err
+	}
+	m.announceToJoiningCells(ctx)
+	return nil
 }
 
 func newSuccessionVersionError(cell string) error {

@@ -5,4 +5,4 @@
 - **Cause.** The proof of any group counted, and the hub led an action log without traffic.
 - **Fix.** The status and `/readyz` need the proof of the control log. Admission still takes that of any group, so an election in the control log refuses no action.
 - **Test.** `TestNodeWithoutAControlLeaderReportsNoQuorum`.
-- **Open.** The cell still waits for the partition to end (`TestOpenBugHubWithAStaleLogElectsNoLeader`). The hub would have to fetch entries from a node that does not lead, which Raft does not provide. No code was tried for it.
+- The stall itself has [its own fix](hub-with-a-stale-log.md).

@@ -4,14 +4,11 @@ import (
 	"flag"
 	"strings"
 	"testing"
-	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"github.com/to-harbor/plimsoll/api"
 	"github.com/to-harbor/plimsoll/internal/cell/localcell"
-	"github.com/to-harbor/plimsoll/internal/fleet"
 	"github.com/to-harbor/plimsoll/test/harness"
 )
 
@@ -67,38 +64,4 @@ func TestOpenBugConfirmationThatOmitsACellGivesItsClusterASecondOwner(t *testing
 		waitForReply(t, directory, "late:2", "200")
 	}
 	skipExpectedFailure(t, strings.HasPrefix(postViolation(t, directory, "late:2"), "200"), "cell c1 acknowledges late:2, although cell added owns late")
-}
-
-func TestOpenBugAddedCellThatHasYetToJoinMissesTheNewDirectory(t *testing.T) {
-	t.Parallel()
-	running, _ := startFleet(t, localcell.NewDefaultCells(2), localcell.Options{NodeCount: 1})
-	successor := running.Cells[1]
-	if !*isControl {
-		successor.Kill() // An added cell joins only once every cell has learned of it.
-	}
-	added := startAndAddCell(t, running, "added")
-	if *isControl {
-		require.NoError(t, added.WaitUntilConfirmed(t.Context()))
-		successor.Kill()
-	}
-	added.Kill()
-	require.NoError(t, successor.Start(t.Context()))
-	harness.WaitUntil(t, func(c *assert.CollectT) {
-		cellMap, err := successor.Nodes[0].Client.CellMap(t.Context())
-		require.NoError(c, err)
-		require.Len(c, cellMap.Cells, 3)
-	})
-	backupPath := backUpCell(t, running.Cells[0])
-	running.Cells[0].Kill()
-	require.NoError(t, added.Start(t.Context()))
-	operator := newClient(t, successor)
-	require.NoError(t, operator.ChangeCell(t.Context(), "c2", api.CellChange{ReplacesDirectory: "c1"}))
-	restoreCell(t, running.Cells[0], backupPath)
-	require.NoError(t, running.Cells[0].WaitUntilConfirmed(t.Context()))
-	time.Sleep(6 * fleet.ReconcileInterval)
-	_, err := operator.GetPlan(t.Context())
-	if err != nil {
-		require.ErrorContains(t, err, "cell added is new or restored, and waits for the directory in cell c1")
-	}
-	skipExpectedFailure(t, err != nil, "no plan, and so no failover, succeeds while cell added waits for the former directory")
 }

@@ -40,6 +40,7 @@ var templates = template.Must(template.New("").Funcs(template.FuncMap{
 	"describeHistoryGap":     display.DescribeHistoryGap,
 	"buildGauge":             buildGauge,
 	"joinFirst":              display.JoinFirst,
+	"formatFilter":           display.FormatFilter,
 	"formatSilenceScope":     display.FormatSilenceScope,
 	"describeNote":           display.DescribeNote,
 	"describeHolder":         display.DescribeHolder,

@@ -52,12 +52,13 @@ func startCellWithStaleHub(t *testing.T) (c *testCell, hub string) {
 	}
 	c.RunFor(3 * time.Second)
 	heal()
-	c.RunFor(15 * time.Second)
 	return c, hub
 }
 
 func TestNodeWithoutAControlLeaderReportsNoQuorum(t *testing.T) {
 	c, hub := startCellWithStaleHub(t)
+	c.RunFor(1500 * time.Millisecond) // The hub does not relay yet.
+	require.False(t, c.nodes[hub].HasControlQuorum())
 	require.True(t, c.nodes[hub].tracker.HasQuorum(c.nodes[hub].Clock.Elapsed()), "an idle action log must have a leader")
 	for name, running := range c.nodes {
 		require.Equal(t, running.HasControlQuorum(), running.Status().Quorum, name)
@@ -65,10 +66,13 @@ func TestNodeWithoutAControlLeaderReportsNoQuorum(t *testing.T) {
 	}
 }
 
-func TestOpenBugHubWithAStaleLogElectsNoLeader(t *testing.T) {
+func TestHubWithAStaleLogCatchesUpAndLeads(t *testing.T) {
 	c, hub := startCellWithStaleHub(t)
-	require.Error(t, c.submitActions(hub, buildActions(c.lastVersion+1, c.lastVersion+1)...), "the bug is fixed: remove its known issue")
-	t.Skip("expected failure")
+	c.RunFor(10 * time.Second)
+	require.True(t, c.nodes[hub].IsControlLeader())
+	c.appendActions(hub, 5*time.Second)
+	c.requireChecked(c.lastVersion)
+	require.True(t, c.nodes[hub].IsControlLeader())
 }
 
 func TestNodeJoinsACellOfFiveThatHasLostTwo(t *testing.T) {

@@ -36,7 +36,8 @@ func (s *Server) putCell(w http.ResponseWriter, r *http.Request) error {
 	}
 	ctx, name := r.Context(), r.PathValue("name")
 	// The certificate of a node on a new host counts as a token only after this change, even in that node's own cell.
-	if _, isListed := s.options.Ownership.Index().FindCell(name); isListed && len(change.Servers) > 0 {
+	// So does that of a new directory in a cell that has yet to join.
+	if _, isListed := s.options.Ownership.Index().FindCell(name); isListed && (len(change.Servers) > 0 || change.ReplacesDirectory != "") {
 		ctx = client.WithToken(ctx, getBearerSecret(r))
 	}
 	return writeEmptyReply(w, s.mover.ChangeCell(ctx, name, change, expectedRevision))

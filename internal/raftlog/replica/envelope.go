@@ -26,6 +26,9 @@ type notice struct {
 	// Commits holds the commit position of each group that has no leader, by group.
 	Commits map[int]Position `json:"commits,omitempty"`
 	Traits  *traits          `json:"traits,omitempty"`
+	// OffersRelay says that the sender passes on each Relayed envelope. A node of release 0.3.0 ignores both.
+	OffersRelay bool             `json:"offers_relay,omitempty"`
+	Relayed     *relayedEnvelope `json:"relayed,omitempty"`
 }
 
 // traits holds the properties of a node that rarely change. They are zero for a peer of release 0.2.0.

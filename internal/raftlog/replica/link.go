@@ -69,7 +69,7 @@ func (s *Set) countFastLinks() (count uint64) {
 }
 
 func (s *Set) isLinkImpaired(p *peer) bool {
-	return p.link.overLimitTicks >= s.countTicks(impairmentDelay)
+	return p.link.overLimitTicks >= s.countTicks(impairmentDelay) || s.isRelayed(p)
 }
 
 // isWellConnected reports whether p is connected, and neither side finds the link impaired.

@@ -39,6 +39,8 @@ type peer struct {
 	clockOffset clockOffset
 	link        link
 	roundTrips  roundTripMeter
+	// heardDirectlyAtTick and relayedAtTick are those of its last heartbeat over its own link, and through a relay.
+	heardDirectlyAtTick, relayedAtTick int64
 	// healthyTicks is how long the peer has been connected and healthy without interruption.
 	healthyTicks int64
 	// readyTicks is how long its heartbeats have said that it is ready.
@@ -160,7 +162,9 @@ func (s *Set) scheduleCommitNotices() {
 func (s *Set) sendEnvelope(p *peer, lane platform.Lane) {
 	e := &p.outbox[lane]
 	if e.size > 0 && s.unsyncedIncarnationCount == 0 {
-		s.environment.Network.Send(p.name, lane, e.encode(s.header))
+		data := e.encode(s.header)
+		s.environment.Network.Send(p.name, lane, data)
+		s.sendThroughRelay(p, lane, data)
 	}
 	*e = envelope{}
 	if lane == platform.LaneEntries {
@@ -178,12 +182,12 @@ func (s *Set) handleMessage(name string, data []byte) {
 	if s.hasFailed || (s.hasLeftRaft() && s.shutdown.isFinished) {
 		return
 	}
-	if err := s.handleEnvelope(name, data); err != nil {
+	if err := s.handleEnvelope(name, data, false); err != nil {
 		s.logger.Error("ignored a malformed message", "peer", name, "error", err)
 	}
 }
 
-func (s *Set) handleEnvelope(name string, data []byte) error {
+func (s *Set) handleEnvelope(name string, data []byte, isRelayed bool) error {
 	encodedHeader, e, err := decodeEnvelope(data)
 	if err != nil {
 		return err
@@ -210,6 +214,11 @@ func (s *Set) handleEnvelope(name string, data []byte) error {
 		if len(data) >= largeMessageBytes {
 			p.link.largeSilenceTicks = 0
 		}
+		if len(e.heartbeats) > 0 && isRelayed {
+			p.relayedAtTick = s.tickCount
+		} else if len(e.heartbeats) > 0 {
+			p.heardDirectlyAtTick = s.tickCount
+		}
 		s.handleItems(p, &e)
 	}
 	for _, encoded := range e.notices {
@@ -225,6 +234,14 @@ func (s *Set) handleEnvelope(name string, data []byte) error {
 func (s *Set) handleNotice(name string, sender header, n notice) {
 	if p := s.getPeer(name); p != nil && n.Traits != nil {
 		p.setTraits(*n.Traits)
+	}
+	if s.isActive() && sender.CellID == s.getCellID() && s.getPeer(name) != nil {
+		if n.OffersRelay {
+			s.acceptRelayOffer(name)
+		}
+		if n.Relayed != nil {
+			s.handleRelayed(name, *n.Relayed)
+		}
 	}
 	if n.Answer != nil {
 		s.handleAnswer(name, sender, *n.Answer)

@@ -63,6 +63,7 @@ type Set struct {
 	formerMembers map[string]formerMember
 	health        health
 	history       stallHistory
+	relay         relayState
 	requests      requestTable
 
 	tickCount int64
@@ -207,6 +208,7 @@ func (s *Set) tick() {
 			g.tick()
 		}
 		s.sendHeartbeats()
+		s.tickRelay()
 		s.announceCommits()
 		s.tickFloorCheck()
 	}
