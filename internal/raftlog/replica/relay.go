@@ -47,9 +47,9 @@ func (s *Set) tickRelay() {
 	lacksMajority := func(p *peer) bool {
 		return s.isConnected(p) && slices.Contains(control.voters, p.name) && 2*(int(p.heartbeat.connectedCount)+1) <= len(control.voters)
 	}
-	// Of three voters, each that is connected to another has a majority.
+	// Of three voters, each that is connected to another has a majority. A peer's wait is another cause of a missing leader.
 	if len(control.voters) <= 3 || !control.isQuorumConnected() || !slices.ContainsFunc(s.groups, (*group).isLeaderless) ||
-		!slices.ContainsFunc(s.peers, lacksMajority) {
+		!slices.ContainsFunc(s.peers, lacksMajority) || slices.ContainsFunc(s.peers, s.isPeerWaiting) {
 		r.stalledTicks = 0
 	}
 	if r.stalledTicks >= s.countTicks(relayDelay) {

@@ -135,7 +135,7 @@ func (s *Set) listLastingWaits() (waits []Wait) {
 	}
 	hasLeaderlessGroup := slices.ContainsFunc(s.groups, func(g *group) bool { return g.leadership.Leader == "" })
 	for _, p := range s.peers {
-		if p.wait != nil && hasLeaderlessGroup && s.tickCount-p.probedAtTick < s.convertToTicks(lastingWaitDelay) {
+		if hasLeaderlessGroup && s.isPeerWaiting(p) {
 			waits = append(waits, Wait{Node: p.name, Reason: p.wait.Reason, Peers: slices.Clone(p.wait.Peers)})
 		}
 	}
@@ -159,4 +159,8 @@ func (s *Set) tickWait() {
 	if s.waitingTicks%s.countTicks(waitingLogInterval) == s.convertToTicks(lastingWaitDelay) {
 		s.logger.Warn("this node cannot take part in the cell", "reason", wait.Reason, "cause", wait.Describe())
 	}
+}
+
+func (s *Set) isPeerWaiting(p *peer) bool {
+	return p.wait != nil && s.tickCount-p.probedAtTick < s.convertToTicks(lastingWaitDelay)
 }
