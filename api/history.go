@@ -113,7 +113,7 @@ const (
 	GapMoved GapReason = "moved"
 	// GapUnobserved is for the time before the first action of a cluster.
 	GapUnobserved GapReason = "unobserved"
-	// GapSilent is for a source that sent neither an action nor a heartbeat. Only a Report has it.
+	// GapSilent is for a source that sent neither an action nor a heartbeat. A HolderList does not have it.
 	GapSilent GapReason = "silent"
 	// GapUncheckedActions is for actions with the verdict unchecked. Only a Report has it.
 	GapUncheckedActions GapReason = "unchecked-actions"

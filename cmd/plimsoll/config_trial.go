@@ -2,6 +2,7 @@ package main
 
 import (
 	"bufio"
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -16,6 +17,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/to-harbor/plimsoll/action"
+	"github.com/to-harbor/plimsoll/api"
 	"github.com/to-harbor/plimsoll/client"
 	"github.com/to-harbor/plimsoll/internal/alerting/display"
 	"github.com/to-harbor/plimsoll/internal/cell/node"
@@ -31,6 +33,7 @@ type configTest struct {
 
 	candidate               *config.Config
 	output                  *bufio.Writer
+	warnings                io.Writer
 	testedCount             int
 	hasNewItem, isUnchecked bool
 }
@@ -47,7 +50,7 @@ With --since it shows the alerts of that time in the archive, and the findings a
 Exit codes: 0 nothing new; 1 a new alert or finding; 2 bad input; 3 nothing new, but something could not be tested.`,
 		Args: cobra.ExactArgs(1),
 		RunE: func(command *cobra.Command, arguments []string) (err error) {
-			t.output = bufio.NewWriter(command.OutOrStdout())
+			t.output, t.warnings = bufio.NewWriter(command.OutOrStdout()), command.ErrOrStderr()
 			t.candidate, err = config.ReadFile(arguments[0])
 			switch {
 			case err != nil:
@@ -128,7 +131,18 @@ func (t *configTest) testCluster(ctx context.Context, cell *client.Client, name 
 	if err != nil {
 		return err
 	}
-	return t.testExport(io.NewSectionReader(file, 0, size))
+	return cmp.Or(t.testExport(io.NewSectionReader(file, 0, size)), t.checkLedgerIsComplete(ctx, cell, name))
+}
+
+// checkLedgerIsComplete reports the cluster name as untested if its present ledger lacks actions that its source has sent.
+func (t *configTest) checkLedgerIsComplete(ctx context.Context, cell *client.Client, name string) error {
+	status, err := cell.ClusterStatus(ctx, name)
+	for _, epoch := range status.Clusters {
+		if epoch.IsUnchecked() && slices.Contains([]api.Reason{api.ReasonGap, api.ReasonNeedsSnapshot, api.ReasonLedgerLimit, api.ReasonSuperseded}, epoch.Reason) {
+			t.reportUntested(fmt.Sprintf("Cluster %s is tested only up to version %d: it is unchecked with the reason %s.", epoch.Cluster, epoch.CheckedVersion, epoch.Reason))
+		}
+	}
+	return err
 }
 
 func (t *configTest) testExport(input io.ReadSeeker) error {
@@ -154,7 +168,7 @@ func (t *configTest) testArchive(command *cobra.Command, flags *clientFlags) err
 			if len(t.clusters) > 0 && !slices.Contains(t.clusters, name) {
 				return nil
 			}
-			observers[name] = trial.NewReplay(&t.candidate.Evaluation, replay.Since)
+			observers[name] = trial.NewReplay(name, &t.candidate.Evaluation, replay.Since, replay.Until)
 			return observers[name]
 		}
 		err := replay.Run(command.Context())
@@ -165,9 +179,8 @@ func (t *configTest) testArchive(command *cobra.Command, flags *clientFlags) err
 		for _, name := range slices.Sorted(maps.Keys(observers)) {
 			if observer := observers[name]; observer.Result != nil {
 				testedNames[name], actionCount = true, actionCount+observer.ActionCount
-				if observer.HasLostWindow {
-					t.isUnchecked = true
-					command.PrintErrf("Cluster %s is not tested in a lost window.\n", name)
+				if observer.HasMoved && len(t.clusters) > 0 {
+					t.reportUntested(fmt.Sprintf("Cluster %s has moved, and is tested only in the time that it spent in this cell. Pass --timeline for another.", name))
 				}
 				if err := t.printResult(*observer.Result); err != nil {
 					return err
@@ -190,7 +203,15 @@ func (t *configTest) testArchive(command *cobra.Command, flags *clientFlags) err
 	return nil
 }
 
+func (t *configTest) reportUntested(message string) {
+	t.isUnchecked = true
+	fmt.Fprintln(t.warnings, display.Escape(message))
+}
+
 func (t *configTest) printResult(result trial.Result) error {
+	for _, message := range result.Untested {
+		t.reportUntested(message)
+	}
 	t.isUnchecked = t.isUnchecked || result.NewUncheckedCount > 0
 	// A bufio.Writer keeps its first error for Flush.
 	for _, effect := range result.Effects {

@@ -34,7 +34,9 @@ func newUsageCommand() *cobra.Command {
 
 A time is the cell's time at which it evaluated an action, that is, had received it and all earlier ones.
 The nodes answer within their history (serve --history-age and --history-size). An earlier time is read
-from the archive, if the cell has one. What its index lacks is evaluated on this machine.`,
+from the archive, if the cell has one. What its index lacks is evaluated on this machine.
+
+The exit code is 3 if the sum omits a time, because the archive lacks it or a removed cell could not be read.`,
 		Args: cobra.NoArgs,
 		RunE: f.printUsage,
 	}
@@ -82,13 +84,18 @@ func (f *usageFlags) printUsage(command *cobra.Command, _ []string) error {
 	}
 	switch f.output.format {
 	case formatJSON:
-		return writeJSONLines(command.OutOrStdout(), report.Rows)
+		err = writeJSONLines(command.OutOrStdout(), report.Rows)
 	case formatCSV:
-		return display.WriteUsageCSV(command.OutOrStdout(), &report)
+		err = display.WriteUsageCSV(command.OutOrStdout(), &report)
 	default:
 		command.PrintErrln(display.SummarizeUsageReport(&report))
-		return display.WriteUsageTable(command.OutOrStdout(), report.Rows)
+		err = display.WriteUsageTable(command.OutOrStdout(), report.Rows)
 	}
+	omitsTime := slices.ContainsFunc(report.Gaps, func(gap api.HistoryGap) bool { return isRemovedCellGap(gap) || gap.Reason == api.GapUnarchived })
+	if err == nil && omitsTime {
+		return exitUnchecked
+	}
+	return err
 }
 
 // markUncertainRows marks exactly the rows of an unknown unit, and those that a gap of any cell concerns.

@@ -47,7 +47,7 @@ func TestUsageSumsBothSidesOfARestore(t *testing.T) {
 	restoreCellInMode(t, cell, backUpCell(t, cell), "--replace=standalone")
 	waitUntilCellsAreArchived(t, operator)
 	waitUntilCellsAreArchived(t, operator)
-	output := runCommand(t, cell, 0, "usage", "--tenant=acme", "--output=json", "--since", since.Format(time.RFC3339Nano))
+	output := runCommand(t, cell, 3, "usage", "--tenant=acme", "--output=json", "--since", since.Format(time.RFC3339Nano))
 	require.Contains(t, output, "a time that the archive lacks")
 	require.Contains(t, output, `"uncertain":true`)
 }
@@ -76,7 +76,7 @@ func TestUsageWarnsOfADrainedCellsTimeBeforeItsArchive(t *testing.T) {
 	waitUntilCellsAreArchived(t, europe, america)
 	runCommand(t, fleet.Cells[0], 0, "cells", "drain", "america")
 	fleet.Cells[1].Kill()
-	output := runCommand(t, fleet.Cells[0], 0, "usage", "--tenant=acme", "--since", since.Format(time.RFC3339Nano))
+	output := runCommand(t, fleet.Cells[0], 3, "usage", "--tenant=acme", "--since", since.Format(time.RFC3339Nano))
 	require.Contains(t, output, "cannot read the archive of the removed cell america")
 }
 

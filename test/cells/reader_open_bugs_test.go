@@ -4,7 +4,6 @@ import (
 	"encoding/json"
 	"fmt"
 	"os/exec"
-	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
@@ -13,7 +12,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/to-harbor/plimsoll/action"
-	"github.com/to-harbor/plimsoll/api"
 	"github.com/to-harbor/plimsoll/client"
 	"github.com/to-harbor/plimsoll/internal/cell/localcell"
 	"github.com/to-harbor/plimsoll/internal/response"
@@ -131,29 +129,4 @@ func TestOpenBugOwnerOmitsTheHistoryOfAMovedCluster(t *testing.T) {
 	require.NotContains(t, runCommand(t, owner, 0, "incidents", "--resolved", "--cluster", "eu-1"), incidentID)
 	require.Contains(t, runCommand(t, owner, 2, "incidents", "report", incidentID), "404")
 	t.Skip("expected failure: the owner lists neither the alert nor the resolved incident")
-}
-
-func TestOpenBugConfigTestPassesALostWindow(t *testing.T) {
-	cell, operator := harness.StartCell(t, localcell.Options{NodeCount: 1})
-	checkBodies(t, operator, "eu-1", 1, formatGPUNode("n"))
-	checkBodies(t, operator, "eu-1", 5, `"prev_version":1,"snapshot":{}`)
-	exportPath := filepath.Join(t.TempDir(), "export.jsonl")
-	waitForOutput(t, cell, "export", "--cluster", "eu-1", exportPath)
-	harness.RunCommand(t, 3, "check", exportPath)
-	harness.RunCommand(t, 0, "config", "test", harness.WriteFile(t, "config.yaml", "{}"), "--export", exportPath)
-	t.Skip("expected failure: the exit code is 0 instead of 3")
-}
-
-func TestOpenBugUsageSucceedsWithoutTheTimeOfARemovedCell(t *testing.T) {
-	fleet, operator := startFleet(t, []api.Cell{{Name: "a", Default: true}, {Name: "b"}}, localcell.Options{NodeCount: 1})
-	checkBodies(t, operator, "eu-1", 1, `"put_namespace":{"name":"a","tenant":"acme"}`, formatGPUNode("n"))
-	moveCluster(t, operator, "eu-1", "b")
-	checkBodies(t, operator, "eu-1", 3, formatGPUPod("p", "a", "n", 1))
-	checkBodies(t, operator, "eu-1", 4, `"unbind":{"pod":"p"}`)
-	runCommand(t, fleet.Cells[0], 0, "cells", "drain", "b")
-	fleet.Cells[1].Kill()
-	output := runCommand(t, fleet.Cells[0], 0, "usage", "--tenant=acme", "--since=1h")
-	require.Regexp(t, "removed.cell", output)
-	require.NotContains(t, output, "gpu")
-	t.Skip("expected failure: usage omits the pod, and exits with 0")
 }

@@ -76,7 +76,12 @@ func runReport(t *testing.T, cell *localcell.Cell, flags ...string) (report api.
 
 func runUsage(t *testing.T, cell *localcell.Cell, flags ...string) (hours map[string]float64, stderr string) {
 	t.Helper()
-	output, stderr := runOnCell(t, cell, 0, append([]string{"usage", "--output", "json"}, flags...)...)
+	return runUsageWithExitCode(t, cell, 0, flags...)
+}
+
+func runUsageWithExitCode(t *testing.T, cell *localcell.Cell, expectedExitCode int, flags ...string) (hours map[string]float64, stderr string) {
+	t.Helper()
+	output, stderr := runOnCell(t, cell, expectedExitCode, append([]string{"usage", "--output", "json"}, flags...)...)
 	hours = map[string]float64{}
 	for line := range strings.Lines(output) {
 		var row api.ResourceHours
@@ -189,7 +194,7 @@ func TestIndexAndReportContinueAfterARestore(t *testing.T) {
 	require.GreaterOrEqual(t, index, 0, report.Gaps)
 	require.WithinRange(t, report.Gaps[index].Since, since, restoredAt)
 	require.WithinRange(t, report.Gaps[index].Until, report.Gaps[index].Since, until)
-	hours, stderr := runUsage(t, cell, append(listWindowFlags(since, until), "--tenant", formulaTenant)...)
+	hours, stderr := runUsageWithExitCode(t, cell, 3, append(listWindowFlags(since, until), "--tenant", formulaTenant)...)
 	require.Contains(t, stderr, "a time that the archive lacks")
 	gap := report.Gaps[index]
 	require.InEpsilon(t, 2*(until.Sub(since)-gap.Until.Sub(gap.Since)).Hours()+7*until.Sub(report.Violations[0].Time).Hours(), hours["request gpu"], 1e-6)

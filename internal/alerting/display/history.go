@@ -23,6 +23,7 @@ var gapDescriptions = map[api.GapReason]string{
 	api.GapRetired:       "was retired, so its holders never end",
 	api.GapMoved:         "was moving between cells",
 	api.GapUnobserved:    "was not observed yet",
+	api.GapSilent:        "had a silent source",
 	api.GapUnarchived:    "has changed during a time that the archive lacks",
 
 	api.GapUncoveredClaims: "had a source that could not observe its claims or pools",

@@ -21,12 +21,8 @@ import (
 	"github.com/to-harbor/plimsoll/internal/engine/offline/intervals"
 )
 
-const (
-	// maxRequestCount bounds the indexes and the files that are read at a time.
-	maxRequestCount = 32
-	// lookAheadTime is how far a replay continues after a query, so that a healthy cluster needs no continuation.
-	lookAheadTime = 5 * time.Second
-)
+// maxRequestCount bounds the indexes and the files that are read at a time.
+const maxRequestCount = 32
 
 // storedIndex is the contents of an index. The lists have the keys of Parquet files.
 type storedIndex struct {
@@ -129,6 +125,7 @@ func (r *Reader) Summarize(ctx context.Context, query intervals.Query) (*interva
 		return nil, err
 	}
 	total.AddLaterGaps(continuation.Gaps)
+	total.AddLaterSilences(continuation.SilentUntil)
 	return total, nil
 }
 
@@ -229,7 +226,7 @@ func (r *Reader) replayPart(ctx context.Context, total *intervals.Summary, query
 	for remaining.Since.Before(remaining.Until) {
 		var lookAhead time.Duration
 		if remaining.Until.Equal(query.Until) {
-			lookAhead = lookAheadTime
+			lookAhead = intervals.LookAheadTime // A healthy cluster then needs no continuation.
 		}
 		summary, missing, err := r.replayAvailableTime(ctx, remaining, lookAhead, query.SelectsCluster)
 		if err != nil {

@@ -35,9 +35,11 @@ func (n *Node) BuildReport(ctx context.Context, query api.ReportQuery) (api.Repo
 
 // summarizeHistory replays one action log after another. oldestTime is the start of the node's history.
 func (n *Node) summarizeHistory(ctx context.Context, query intervals.Query) (summary *intervals.Summary, oldestTime time.Time, err error) {
-	if now := n.GetCellTime(); query.Until.IsZero() || query.Until.After(now) {
+	now := n.GetCellTime()
+	if query.Until.IsZero() || query.Until.After(now) {
 		query.Until = now
 	}
+	replayedUntil := slices.MinFunc([]time.Time{query.Until.Add(intervals.LookAheadTime), now}, time.Time.Compare)
 	if !query.Since.Before(query.Until) {
 		return nil, oldestTime, fmt.Errorf("%w: since is %s, expected a time before until or the cell's time, %s", ErrInvalid, intervals.FormatTime(query.Since), intervals.FormatTime(query.Until))
 	}
@@ -53,34 +55,55 @@ func (n *Node) summarizeHistory(ctx context.Context, query intervals.Query) (sum
 		return nil, oldestTime, err
 	}
 	defer n.releaseHistorySlot()
+	err = n.readHistories(ctx, func(histories []*history, verdicts *verdict.Store) (err error) {
+		start, err := findNewestHistory(histories, query.Since)
+		if err == nil {
+			oldestTime, err = histories[0].findOldestTime()
+		}
+		if err == nil {
+			summary, err = start.summarize(query, groups, replayedUntil, query.SelectsCluster)
+		}
+		if err != nil {
+			return err
+		}
+		summary.AddNextLostWindows(replayedUntil, newLostWindowLister(verdicts))
+		undated := summary.AddLaterSkips(newSourceFaultLister(verdicts))
+		if len(undated) == 0 || start == histories[0] || histories[0].getStartTime().After(query.Since) {
+			return nil
+		}
+		groups = slices.DeleteFunc(slices.Clone(groups), func(group int) bool {
+			return !slices.ContainsFunc(undated, func(name string) bool { return n.options.Routing.SelectShard(name) == group })
+		})
+		longer, err := histories[0].summarize(query, groups, replayedUntil, func(name string) bool { return slices.Contains(undated, name) })
+		if err == nil {
+			longer.AddLaterSkips(newSourceFaultLister(verdicts))
+			summary.ReplaceSkips(longer)
+		}
+		return err
+	})
+	return summary, oldestTime.UTC(), err
+}
+
+// summarize replays the selected clusters of groups until a time at or after the end of query.
+func (h *history) summarize(query intervals.Query, groups []int, until time.Time, selectsCluster func(name string) bool) (*intervals.Summary, error) {
 	var recorders []*intervals.Recorder
 	newRecorder := func(name string) ClusterObserver {
-		if !query.SelectsCluster(name) {
+		if !selectsCluster(name) {
 			return nil
 		}
 		recorders = append(recorders, intervals.NewRecorder(name, query, nil))
 		return recorders[len(recorders)-1]
 	}
-	err = n.readHistories(ctx, func(histories []*history, verdicts *verdict.Store) (err error) {
-		start, err := findNewestHistory(histories, query.Since)
-		if err != nil {
-			return err
+	for _, group := range groups {
+		if err := h.replayGroup(group, until, newRecorder); err != nil {
+			return nil, err
 		}
-		oldestTime, err = histories[0].findOldestTime()
-		for index := 0; err == nil && index < len(groups); index++ {
-			err = start.replayGroup(groups[index], query.Until, newRecorder)
-		}
-		if err != nil {
-			return err
-		}
-		summary = intervals.NewSummary(query)
-		for _, recorder := range recorders {
-			summary.Add(recorder.GetSummary())
-		}
-		summary.AddNextLostWindows(newLostWindowLister(verdicts))
-		return nil
-	})
-	return summary, oldestTime.UTC(), err
+	}
+	summary := intervals.NewSummary(query)
+	for _, recorder := range recorders {
+		summary.Add(recorder.GetSummary())
+	}
+	return summary, nil
 }
 
 // findNewestHistory returns the last of histories that has the time at, and if possible all input from then on in its logs.

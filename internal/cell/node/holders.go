@@ -103,6 +103,7 @@ func (n *Node) searchHolders(start *history, verdicts *verdict.Store, query api.
 	if err != nil && !errors.Is(err, intervals.ErrComplete) {
 		return api.HolderList{}, err
 	}
+	search.AddLaterSkips(newSourceFaultLister(verdicts))
 	return search.GetList(newLostWindowLister(verdicts))
 }
 
@@ -114,6 +115,13 @@ func newLostWindowLister(verdicts *verdict.Store) func(epoch string) []api.Versi
 }
 
 var errLongRead = errors.New("the query examines more than maxLiveHolderCount objects")
+
+func newSourceFaultLister(verdicts *verdict.Store) func(epoch string) []api.SourceFault {
+	return func(epoch string) []api.SourceFault {
+		published, _ := verdicts.FindCluster(epoch)
+		return published.SourceFaults
+	}
+}
 
 // ledgerHolders is what a ledger had at a version.
 type ledgerHolders struct {

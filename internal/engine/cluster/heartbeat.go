@@ -98,3 +98,11 @@ func (f *heartbeatFilter) acceptOffset(offset, receivedAt int64) bool {
 }
 
 func isWithin(a, b, distance int64) bool { return max(a-b, b-a) < distance }
+
+// GetLastInputTime returns the cluster's clock at the last input of the ledger's epoch, or the zero time.
+func (c *Cluster) GetLastInputTime() time.Time {
+	if e := c.findEpoch(c.LedgerEpoch); e != nil && e.Heartbeats.LastInputAt != 0 {
+		return time.UnixMilli(e.Heartbeats.LastInputAt).UTC()
+	}
+	return time.Time{}
+}

@@ -15,11 +15,13 @@ type Continuation struct {
 	ends map[string]ChainEnd
 	// Gaps has the results by the name of the cluster.
 	Gaps map[string][]api.HistoryGap
+	// SilentUntil has the time of each cluster's first contact after at, or else the end of the last summary.
+	SilentUntil map[string]time.Time
 }
 
 // NewContinuation takes over ends, which has the end of each cluster's chain at the time at.
 func NewContinuation(at time.Time, ends map[string]ChainEnd) *Continuation {
-	return &Continuation{at: at, ends: ends, Gaps: map[string][]api.HistoryGap{}}
+	return &Continuation{at: at, ends: ends, Gaps: map[string][]api.HistoryGap{}, SilentUntil: map[string]time.Time{}}
 }
 
 // IsComplete reports whether no later summary can add a gap.
@@ -44,6 +46,10 @@ func (c *Continuation) AddSummary(later *Summary, followsMissingTime bool) {
 					gap.Since = end.EvaluatedAt
 					c.Gaps[name] = []api.HistoryGap{gap}
 				}
+			}
+			c.SilentUntil[name] = later.query.Until
+			if index := slices.IndexFunc(history.Contacts, func(contact Period) bool { return contact.Until.After(c.at) }); index >= 0 {
+				c.SilentUntil[name] = history.Contacts[index].Since
 			}
 			if history.End.Epoch != "" && !history.hasContactAfter(c.at) {
 				continue

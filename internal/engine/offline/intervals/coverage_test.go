@@ -39,12 +39,12 @@ func TestUsageDuringLostCoverageIsUncertain(t *testing.T) {
 	} {
 		log := buildUncoveredLog(t, rule)
 		query := newPeriodQuery(getHour(1), getHour(8))
-		report := summarizeLog(t, log, query).BuildUsage()
+		report := removeSilences(summarizeLog(t, log, query)).BuildUsage()
 		require.Equal(t, expected, listUncertainResources(report), rule)
-		require.Equal(t, report.Gaps, joinParts(t, log, query, rand.New(rand.NewPCG(1, 2)), time.Hour, 1).BuildUsage().Gaps, rule)
-		require.Equal(t, expected, listUncertainResources(summarizeLog(t, log, newPeriodQuery(getHour(4), getHour(5))).BuildUsage()), rule)
-		require.Empty(t, summarizeLog(t, log, newPeriodQuery(getHour(1), getHour(3))).BuildUsage().Gaps, rule)
-		require.Empty(t, summarizeLog(t, log, newPeriodQuery(getHour(5), getHour(8))).BuildUsage().Gaps, rule)
+		require.Equal(t, report.Gaps, removeSilences(joinParts(t, log, query, rand.New(rand.NewPCG(1, 2)), time.Hour, 1)).BuildUsage().Gaps, rule)
+		require.Equal(t, expected, listUncertainResources(removeSilences(summarizeLog(t, log, newPeriodQuery(getHour(4), getHour(5)))).BuildUsage()), rule)
+		require.Empty(t, removeSilences(summarizeLog(t, log, newPeriodQuery(getHour(1), getHour(3)))).BuildUsage().Gaps, rule)
+		require.Empty(t, removeSilences(summarizeLog(t, log, newPeriodQuery(getHour(5), getHour(8)))).BuildUsage().Gaps, rule)
 	}
 }
 
@@ -52,7 +52,7 @@ func TestUsageDuringLostCoverageIsUncertainIfTheRuleIsOff(t *testing.T) {
 	log := buildUncoveredLog(t, "device-conflict")
 	log[1].evaluation = &config.Evaluation{Rules: map[api.Rule]config.RuleSetting{api.RuleDeviceConflict: {Mode: config.ModeOff}}}
 	require.Equal(t, []api.HistoryGap{{Cluster: "eu", Reason: api.GapUncoveredClaims, Since: getHour(3), Until: getHour(5)}},
-		summarizeLog(t, log, newPeriodQuery(getHour(1), getHour(8))).BuildUsage().Gaps)
+		removeSilences(summarizeLog(t, log, newPeriodQuery(getHour(1), getHour(8)))).BuildUsage().Gaps)
 }
 
 func TestHoldersDuringLostCoverageAreUncertain(t *testing.T) {

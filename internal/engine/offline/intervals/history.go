@@ -14,7 +14,7 @@ import (
 	"github.com/to-harbor/plimsoll/internal/engine/rules"
 )
 
-// ChainEnd is the last version of an epoch that a replay has passed. EvaluatedAt is zero if it has evaluated nothing.
+// ChainEnd is the last version of an epoch that a replay has passed. EvaluatedAt is as in progress, and can be zero.
 type ChainEnd struct {
 	Epoch       string    `json:"epoch,omitempty"`
 	Version     int64     `json:"version,omitempty"`
@@ -36,6 +36,12 @@ type ClusterHistory struct {
 	Gaps             []api.HistoryGap `json:"gaps,omitempty"`
 	UncheckedActions []api.HistoryGap `json:"unchecked_actions,omitempty"`
 	RuleSettings     []RuleSettings   `json:"rule_settings,omitempty"`
+	// Skips has the times in which the ledger lacked a skipped version, before the cell knew of that.
+	Skips []api.HistoryGap `json:"skips,omitempty"`
+
+	clock versionClock
+	// silentUntil is a time after the query's until which the cluster has had no further contact, or zero.
+	silentUntil time.Time
 }
 
 // RuleSettings is what applied to the rules of a cluster from Since until the next RuleSettings.
@@ -95,9 +101,11 @@ func newRuleSettings(name string, since time.Time, configure *cluster.Configure,
 	return described
 }
 
+var latestTime = time.Date(9999, 12, 31, 23, 59, 59, 0, time.UTC)
+
 // clampTime returns at in UTC, within the years that JSON can encode. 9999-12-31T23:59:59-08:00 is not.
 func clampTime(at time.Time) time.Time {
-	return findLatest(findEarliest(at.UTC(), time.Date(9999, 12, 31, 23, 59, 59, 0, time.UTC)), time.Time{}.Add(time.Second))
+	return findLatest(findEarliest(at.UTC(), latestTime), time.Time{}.Add(time.Second))
 }
 
 func (h *ClusterHistory) addRuleSettings(added RuleSettings) {
@@ -154,6 +162,8 @@ func (h *ClusterHistory) appendLater(later *ClusterHistory, boundary time.Time) 
 		h.addRuleSettings(described)
 	}
 	h.appendGaps(later.Gaps, boundary)
+	h.appendSkips(later.Skips)
+	h.silentUntil = later.silentUntil
 	evaluatedAt := findLatest(h.End.EvaluatedAt, later.End.EvaluatedAt)
 	h.End, h.End.EvaluatedAt = later.End, evaluatedAt
 }
@@ -164,6 +174,9 @@ func (h *ClusterHistory) appendGaps(gaps []api.HistoryGap, boundary time.Time) {
 	for _, gap := range gaps {
 		if gap.Since.IsZero() && gap.Reason == api.GapLostWindow {
 			gap.Since = h.End.EvaluatedAt // The later replay has started after the last evaluation.
+		}
+		if last := len(joined.gaps) - 1; gap.Since.IsZero() && gap.Reason == api.GapDelayed && joined.hasOpenGap && joined.gaps[last].Reason == gap.Reason {
+			gap.From = joined.gaps[last].From // The later replay has started during that delay.
 		}
 		until := gap.Until
 		if until.Equal(boundary) && !joined.hasOpenGap {
@@ -184,7 +197,7 @@ func (h *ClusterHistory) appendGaps(gaps []api.HistoryGap, boundary time.Time) {
 	h.Gaps = joined.gaps
 }
 
-// addNextLostWindow adds the one of the known lost windows that follows End.
+// addNextLostWindow adds the one of the known lost windows that follows End. The caller has seen no contact since.
 func (h *ClusterHistory) addNextLostWindow(listLostWindows func(epoch string) []api.VersionRange) {
 	for _, lost := range listLostWindows(h.End.Epoch) {
 		if lost.From > 1 && lost.From == h.End.Version+1 {
@@ -195,8 +208,41 @@ func (h *ClusterHistory) addNextLostWindow(listLostWindows func(epoch string) []
 
 // listGaps returns those that overlap the time of query.
 func (h *ClusterHistory) listGaps(query *Query) []api.HistoryGap {
-	return slices.DeleteFunc(slices.Clone(h.Gaps), func(gap api.HistoryGap) bool {
-		isBrief := gap.Reason == api.GapDelayed && gap.Until.IsZero() && query.Until.Sub(gap.Since) < minReportedDelay
-		return isBrief || !overlapsPeriod(gap, query.Since, query.Until)
+	return slices.DeleteFunc(slices.Concat(h.Gaps, h.Skips), func(gap api.HistoryGap) bool {
+		return h.isBrief(gap, query) || !overlapsPeriod(gap, query.Since, query.Until)
 	})
+}
+
+// isBrief reports whether gap is a delay that has not ended, and is not known to reach minReportedDelay.
+func (h *ClusterHistory) isBrief(gap api.HistoryGap, query *Query) bool {
+	knownUntil := findLatest(query.Until, h.silentUntil)
+	if last := len(h.Observed) - 1; last >= 0 {
+		knownUntil = findLatest(knownUntil, h.Observed[last].Until)
+	}
+	return gap.Reason == api.GapDelayed && gap.Until.IsZero() && knownUntil.Sub(gap.Since) < minReportedDelay
+}
+
+// listSilences returns the observed parts of the time of query that are in a silence of over minReportedDelay, and in no gap.
+// The length of a silence includes its parts outside that time.
+func (h *ClusterHistory) listSilences(query *Query) periodSet {
+	period := periodSet{{query.Since, query.Until}}
+	observed := h.Observed.intersect(period)
+	if len(observed) == 0 {
+		return nil
+	}
+	extended := slices.Clone(h.Observed)
+	if len(h.Contacts) > 0 && observed[0].Since.Equal(query.Since) {
+		extended[0].Since = findEarliest(extended[0].Since, h.Contacts[0].Since)
+	}
+	if last := &extended[len(extended)-1]; !last.Until.Before(query.Until) {
+		last.Until = findLatest(last.Until, h.silentUntil)
+	}
+	var gapPeriods []Period
+	for _, gap := range slices.Concat(h.Gaps, h.UncheckedActions) {
+		if !h.isBrief(gap, query) {
+			gapPeriods = append(gapPeriods, Period{gap.Since, getEndOrLatest(gap)})
+		}
+	}
+	silences := extended.subtract(joinPeriods(gapPeriods, 0)).subtract(h.Contacts)
+	return slices.DeleteFunc(silences, func(silence Period) bool { return silence.Until.Sub(silence.Since) <= minReportedDelay }).intersect(period)
 }

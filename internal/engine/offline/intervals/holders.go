@@ -48,6 +48,10 @@ type HolderSearch struct {
 	// momentGap is the gap that was open at the moment, if any.
 	momentGap *api.HistoryGap
 	changes   changeSet
+	// completeVersion is that of the last snapshot before the moment, or else the first of evaluations. skipped spans the
+	// skipped versions from there until the moment.
+	completeVersion int64
+	skipped         api.VersionRange
 
 	coverage coverageTracker
 	// momentCoverageGaps is coverage.open at the moment.
@@ -97,6 +101,7 @@ func (s *HolderSearch) isAtOrAfterVersion() bool {
 func (s *HolderSearch) attachLedger(epoch string, current *ledger.Ledger) {
 	if s.ledger != current || s.ledgerEpoch != epoch {
 		s.ledger, s.ledgerEpoch, s.evaluations = current, epoch, []evaluation{{lastVersion: current.Version()}}
+		s.completeVersion = current.Version()
 		s.coverage.observeCoverage(epoch, current.Coverage(), s.now)
 	}
 }
@@ -179,6 +184,18 @@ func (s *HolderSearch) recordEvaluation() {
 	s.coverage.observeCoverage(s.ledgerEpoch, s.ledger.Coverage(), s.now)
 }
 
+// recordSnapshots takes the actions of work that the ledger has just applied.
+func (s *HolderSearch) recordSnapshots(work *cluster.Work, applied []*action.Action) {
+	if work.Assembled != nil && work.Assembled.IsSnapshot {
+		s.completeVersion = s.ledger.Version()
+	}
+	for _, next := range applied {
+		if next.IsSnapshot() {
+			s.completeVersion = next.Version
+		}
+	}
+}
+
 // ApplyWork implements cluster.Options.ApplyWork. The replay needs no alerts, so it returns none of a work that it splits.
 func (s *HolderSearch) ApplyWork(work *cluster.Work, target *ledger.Ledger) (ledger.Output, error) {
 	s.observeWork(work)
@@ -190,12 +207,14 @@ func (s *HolderSearch) ApplyWork(work *cluster.Work, target *ledger.Ledger) (led
 	earlierCount := sort.Search(len(versions), func(index int) bool { return versions[index] > s.query.Version })
 	if s.query.Version == 0 || work.Cluster != s.query.Cluster || earlierCount == len(versions) || earlierCount == 0 && target.Version() == 0 {
 		output, err := work.ApplyTo(target)
+		s.recordSnapshots(work, work.Actions)
 		s.recordEvaluation()
 		return output, err
 	}
 	remaining := *work
 	if earlierCount > 0 {
 		target.Apply(work.Actions[:earlierCount], work.Now)
+		s.recordSnapshots(work, work.Actions[:earlierCount])
 		s.recordEvaluation()
 		remaining.Actions = work.Actions[earlierCount:]
 	}
@@ -282,6 +301,9 @@ func (s *HolderSearch) checkHolder(id ledger.HolderID) {
 // ObserveOutcome takes the outcome of a step.
 func (s *HolderSearch) ObserveOutcome(outcome *cluster.Outcome, _ time.Time) error {
 	s.observeOutcome(outcome, s.evaluatedBefore)
+	for index := range outcome.Epochs {
+		s.addSkips(outcome.Epochs[index].Cluster, outcome.Epochs[index].Faults)
+	}
 	return nil
 }
 
@@ -323,7 +345,13 @@ func (s *HolderSearch) GetList(listLostWindows func(epoch string) []api.VersionR
 		gaps = append(gaps, *s.momentGap)
 	}
 	gaps = mergeLaterGaps(gaps, laterGaps)
-	finishList(&list, s.holders, append(gaps, listEarlierGaps(list.Cluster, gaps, listLostWindows(list.Cluster))...), s.isAtMoment)
+	skip := api.HistoryGap{Cluster: list.Cluster, Reason: api.GapNeedsSnapshot, From: s.skipped.From, To: s.skipped.To}
+	if skip.From != 0 {
+		gaps = append(gaps, skip)
+	}
+	finishList(&list, s.holders, append(gaps, listEarlierGaps(list.Cluster, gaps, listLostWindows(list.Cluster))...), func(gap api.HistoryGap) bool {
+		return gap == skip || s.isAtMoment(gap)
+	})
 	s.coverage.markHolders(&list, s.momentCoverageGaps)
 	return list, nil
 }

@@ -18,6 +18,9 @@ import (
 // minReportedDelay keeps the reordering of requests from reading as a gap.
 const minReportedDelay = 5 * time.Second
 
+// LookAheadTime is how far a replay continues after a query, which shows whether a delay or a silence at its end counts.
+const LookAheadTime = minReportedDelay + time.Millisecond
+
 // ErrComplete ends a replay whose observer needs no further input.
 var ErrComplete = errors.New("the answer is complete")
 
@@ -25,7 +28,7 @@ var ErrComplete = errors.New("the answer is complete")
 type progress struct {
 	// now is the highest time of an input. It is zero during the work that a checkpoint's file had left.
 	now time.Time
-	// evaluatedAt is the time of the last evaluation.
+	// evaluatedAt is the time of the last evaluation, or of a later heartbeat that has shown the ledger to be complete.
 	evaluatedAt time.Time
 	// epoch is that of the ledger, and state is the state of its chain.
 	epoch    string
@@ -34,6 +37,9 @@ type progress struct {
 	gaps     []api.HistoryGap
 	// hasOpenGap says that the last element of gaps has not ended.
 	hasOpenGap bool
+	// waits has, while the open gap is a delay, the versions that the chain has yet to reach, with the times since which
+	// it has known of them. The gap starts at the first.
+	waits []versionTime
 }
 
 func (p *progress) advanceClock(at time.Time) {
@@ -61,6 +67,9 @@ func (p *progress) observeOutcome(outcome *cluster.Outcome, evaluatedBefore time
 			continue
 		}
 		p.epoch, p.state = changed.Cluster, changed.State
+		if changed.Heartbeat && p.state.End == p.state.Highest && !p.state.NeedsSnapshot {
+			p.evaluatedAt = p.now
+		}
 		for _, lost := range changed.LostWindows {
 			// As in an export, the versions before the first snapshot are left out.
 			if lost.From > 1 {
@@ -73,10 +82,37 @@ func (p *progress) observeOutcome(outcome *cluster.Outcome, evaluatedBefore time
 		if p.state.End < p.state.Highest {
 			gap.From, gap.To = p.state.End+1, p.state.Highest
 		}
+		if reason == api.GapDelayed {
+			gap = p.trackWaits(gap)
+		}
 		p.extendGap(gap)
 	} else {
 		p.closeGap()
 	}
+}
+
+// trackWaits returns delay with the start of the longest wait. A chain that advances can still keep an action waiting.
+func (p *progress) trackWaits(delay api.HistoryGap) api.HistoryGap {
+	const waitResolution = 100 * time.Millisecond
+	if last := len(p.gaps) - 1; !p.hasOpenGap || p.gaps[last].Reason != api.GapDelayed || p.gaps[last].Cluster != p.epoch {
+		p.waits = nil
+	} else if len(p.waits) > 0 && (p.waits[0].version > p.state.End || p.gaps[last].From == delay.From) {
+		delay.From = p.gaps[last].From
+	} else {
+		for len(p.waits) > 0 && p.waits[0].version <= p.state.End {
+			p.waits = p.waits[1:]
+		}
+	}
+	// The first wait keeps its version, so that the constant reordering of a busy source ends each wait in time.
+	switch last := len(p.waits) - 1; {
+	case last >= 0 && p.waits[last].version >= p.state.Highest:
+	case last > 0 && p.now.Sub(p.waits[last].at) < waitResolution:
+		p.waits[last].version = p.state.Highest
+	default:
+		p.waits = append(p.waits, versionTime{version: p.state.Highest, at: p.now})
+	}
+	delay.Since = p.waits[0].at
+	return delay
 }
 
 func (p *progress) findReason(outcome *cluster.Outcome) api.GapReason {
@@ -127,8 +163,17 @@ func (p *progress) closeGap() {
 	}
 	open := &p.gaps[len(p.gaps)-1]
 	open.Until, p.hasOpenGap = p.now, false
-	if open.Reason == api.GapDelayed && p.now.Sub(open.Since) < minReportedDelay {
-		p.gaps = p.gaps[:len(p.gaps)-1]
+	if open.Reason != api.GapDelayed {
+		return
+	}
+	last := len(p.gaps) - 1
+	if p.now.Sub(open.Since) < minReportedDelay {
+		p.gaps = p.gaps[:last]
+	} else if previous := &p.gaps[max(last-1, 0)]; last > 0 && previous.Reason == open.Reason && previous.Cluster == open.Cluster && previous.Until.After(open.Since) {
+		if previous.To, previous.Until = max(previous.To, open.To), open.Until; !open.Since.IsZero() && open.Since.Before(previous.Since) {
+			previous.From, previous.Since = open.From, open.Since
+		}
+		p.gaps = p.gaps[:last]
 	}
 }
 

@@ -35,6 +35,8 @@ type Recorder struct {
 	evaluatedBefore time.Time
 	// hasHadCluster says that the cell has had a ledger of the cluster before the current input.
 	hasHadCluster bool
+	// hasReadLastInput says that history.Contacts has the last input before the replay.
+	hasReadLastInput bool
 
 	changes changeSet
 }
@@ -59,6 +61,10 @@ func (r *Recorder) ObserveInput(machine *cluster.Cluster, at time.Time) error {
 
 // readState reads what the cluster has had since the last input, if the time until at reaches into the query's.
 func (r *Recorder) readState(machine *cluster.Cluster, at time.Time) error {
+	if !r.hasReadLastInput {
+		r.hasReadLastInput = true
+		r.history.addContact(findEarliest(machine.GetLastInputTime(), findEarliest(at, r.summary.query.Since)))
+	}
 	if r.ledger != nil && r.configure == machine.GetConfigure() {
 		return nil
 	}
@@ -188,6 +194,9 @@ func (r *Recorder) ObserveOutcome(outcome *cluster.Outcome, _ time.Time) error {
 		if changed.Heartbeat && changed.Cluster == r.epoch {
 			r.history.addContact(r.now)
 		}
+		if changed.Cluster == r.epoch {
+			r.history.observeVersions(changed, r.getChainEnd(), r.now)
+		}
 		if !isInQuery || !query.NeedsViolations {
 			continue
 		}
@@ -216,8 +225,11 @@ func (r *Recorder) Finish(final *cluster.Cluster) error {
 	r.stopCounting()
 	r.holders.close()
 	r.holders, r.history.End = nil, r.getChainEnd()
-	r.history.Gaps = slices.DeleteFunc(r.gaps, func(gap api.HistoryGap) bool { return !gap.Until.IsZero() && gap.Until.Before(query.Since) })
-	r.history.Contacts = slices.DeleteFunc(r.history.Contacts, func(contact Period) bool { return contact.Until.Before(query.Since) })
+	r.history.Gaps = slices.DeleteFunc(r.gaps, func(gap api.HistoryGap) bool { return getEndOrLatest(gap).Before(query.Since) })
+	// The last contact before Since shows how long a silence at that time is.
+	for len(r.history.Contacts) > 1 && !r.history.Contacts[1].Since.After(query.Since) {
+		r.history.Contacts = r.history.Contacts[1:]
+	}
 	r.summary.Clusters[r.name] = &r.history
 	return err
 }

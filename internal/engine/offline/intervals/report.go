@@ -55,7 +55,7 @@ func (s *Summary) addGaps(report *api.Report, name string, observed periodSet) (
 		periods = append(periods, Period{gap.Since, cmp.Or(gap.Until, s.query.Until)})
 	}
 	checked = observed.subtract(joinPeriods(periods, 0))
-	silences := slices.DeleteFunc(checked.subtract(history.Contacts), func(silence Period) bool { return silence.Until.Sub(silence.Since) <= minReportedDelay })
+	silences := history.listSilences(&s.query).intersect(checked)
 	unobserved := s.getPeriod().subtract(observed).subtract(s.Unarchived)
 	report.Gaps = slices.Concat(report.Gaps, gaps, listPeriodGaps(name, api.GapSilent, silences), listPeriodGaps(name, api.GapUnobserved, unobserved))
 	return checked.subtract(silences)

@@ -166,10 +166,21 @@ func (s *Summary) AddLaterGaps(gaps map[string][]api.HistoryGap) {
 	}
 }
 
-// AddNextLostWindows replaces a Continuation for a caller that knows the lost windows of each epoch.
-func (s *Summary) AddNextLostWindows(listLostWindows func(epoch string) []api.VersionRange) {
+// AddLaterSilences takes Continuation.SilentUntil.
+func (s *Summary) AddLaterSilences(silentUntil map[string]time.Time) {
+	for name, until := range silentUntil {
+		s.Clusters[name].silentUntil = until
+	}
+}
+
+// AddNextLostWindows replaces a Continuation for a caller that has replayed until replayedUntil, and knows the lost windows
+// of each epoch.
+func (s *Summary) AddNextLostWindows(replayedUntil time.Time, listLostWindows func(epoch string) []api.VersionRange) {
 	for _, history := range s.Clusters {
-		history.addNextLostWindow(listLostWindows)
+		if !history.hasContactAfter(s.query.Until) {
+			history.silentUntil = replayedUntil
+			history.addNextLostWindow(listLostWindows)
+		}
 	}
 }
 

@@ -133,10 +133,10 @@ func TestReportListsWhatWasNotChecked(t *testing.T) {
 	require.Equal(t, []api.HistoryGap{
 		{Cluster: "eu", Reason: api.GapUnobserved, Since: getSecond(-10), Until: getSecond(0)},
 		{Cluster: "eu", Reason: api.GapSilent, Since: getSecond(60), Until: getSecond(70)},
-		{Cluster: "eu", Reason: api.GapLostWindow, From: 11, To: 15, Since: getSecond(80), Until: getSecond(83)},
+		{Cluster: "eu", Reason: api.GapLostWindow, From: 11, To: 15, Since: getSecond(82), Until: getSecond(83)},
 	}, report.Gaps)
 	require.Subset(t, indexCheckedTimes(report), map[api.Rule]string{
-		api.RuleNodeOvercommit: "87 s, 2", api.RuleDeviceConflict: "87 s, 0", api.RuleQuotaExceeded: "77 s, 0", api.RuleForeignClaim: "80 s, 0", "own-bravo-limit": "10 s, 0",
+		api.RuleNodeOvercommit: "89 s, 2", api.RuleDeviceConflict: "89 s, 0", api.RuleQuotaExceeded: "79 s, 0", api.RuleForeignClaim: "82 s, 0", "own-bravo-limit": "10 s, 0",
 	})
 	require.Subset(t, report.RulePeriods, []api.RulePeriod{
 		{Cluster: "eu", Rule: api.RuleForeignClaim, State: api.RuleExcepted, Since: getSecond(20), Until: getSecond(30), Reason: "migration", Subject: api.Subject{Tenant: "bravo"}},
@@ -162,7 +162,7 @@ func TestReportOfATenantNamesNoOtherTenant(t *testing.T) {
 		{ID: "eu:4", Time: getSecond(0), Rule: api.RuleNetworkUnprotected, Severity: api.SeverityCritical, Tenants: []string{"acme"}},
 		{ID: "eu:5", Time: getSecond(10), Rule: api.RuleNodeOvercommit, Severity: api.SeverityCritical, Tenants: []string{"acme"}},
 	}, report.Violations)
-	require.Subset(t, indexCheckedTimes(report), map[api.Rule]string{api.RuleNodeOvercommit: "87 s, 1", api.RuleOwn: "10 s, 0"})
+	require.Subset(t, indexCheckedTimes(report), map[api.Rule]string{api.RuleNodeOvercommit: "89 s, 1", api.RuleOwn: "10 s, 0"})
 	require.Contains(t, report.RulePeriods, api.RulePeriod{Cluster: "eu", Rule: api.RuleNodeOvercommit, State: api.RuleExcepted, Since: getSecond(20), Until: getSecond(25)})
 	require.NotContains(t, report.RulePeriods, api.RulePeriod{Cluster: "eu", Rule: api.RuleForeignClaim, State: api.RuleExcepted, Since: getSecond(20), Until: getSecond(30)})
 

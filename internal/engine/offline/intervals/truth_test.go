@@ -76,8 +76,16 @@ func searchHolders(t *testing.T, log []entry, query api.HolderQuery) (api.Holder
 	return search.GetList(func(string) []api.VersionRange { return nil })
 }
 
+// measureUsage takes the source of log for one that sends heartbeats between its entries.
 func measureUsage(t *testing.T, log []entry, query api.UsageQuery) api.UsageReport {
-	return summarizeLog(t, log, intervals.NewUsageQuery(query)).BuildUsage()
+	return removeSilences(summarizeLog(t, log, intervals.NewUsageQuery(query))).BuildUsage()
+}
+
+func removeSilences(summary *intervals.Summary) *intervals.Summary {
+	for _, history := range summary.Clusters {
+		history.Contacts = slices.Clone(history.Observed)
+	}
+	return summary
 }
 
 func summarizeLog(t *testing.T, log []entry, query intervals.Query) *intervals.Summary {

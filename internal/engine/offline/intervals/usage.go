@@ -21,7 +21,8 @@ func (s *Summary) BuildUsage() api.UsageReport {
 	for _, name := range s.listClusterNames() {
 		history := s.Clusters[name]
 		gaps := append(history.listGaps(&s.query), history.listCoverageGaps(name, s.getPeriod())...)
-		gaps = append(gaps, listPeriodGaps(name, api.GapUnarchived, s.Unarchived)...)
+		silences := joinPeriods(history.listSilences(&s.query), 0)
+		gaps = slices.Concat(gaps, listPeriodGaps(name, api.GapUnarchived, s.Unarchived), listPeriodGaps(name, api.GapSilent, silences))
 		if len(history.Observed.intersect(s.getPeriod())) > 0 {
 			report.Clusters = append(report.Clusters, name)
 		}

@@ -4,11 +4,14 @@ import (
 	"bytes"
 	"cmp"
 	"fmt"
+	"slices"
 	"time"
 
+	"github.com/to-harbor/plimsoll/api"
 	"github.com/to-harbor/plimsoll/internal/config"
 	"github.com/to-harbor/plimsoll/internal/engine/cluster"
 	"github.com/to-harbor/plimsoll/internal/engine/ledger"
+	"github.com/to-harbor/plimsoll/internal/engine/offline/intervals"
 )
 
 // Replay is Compare for a cluster that is being replayed, in one pass. From the start of the window on, a copy of the
@@ -16,6 +19,8 @@ import (
 type Replay struct {
 	*comparison
 	since time.Time
+	// recorder decides what was checked, as in a report.
+	recorder *intervals.Recorder
 	// copied is nil before the window. original is the ledger that it follows, in the epoch comparison.cluster.
 	copied, original  *ledger.Ledger
 	featureVersion    uint64
@@ -25,14 +30,21 @@ type Replay struct {
 
 	// Result is nil until Finish, and for a cluster without a ledger.
 	Result *Result
-	// ActionCount counts the actions of the window, and HasLostWindow says that further ones were never evaluated.
-	ActionCount   int
-	HasLostWindow bool
+	// ActionCount counts the actions of the window.
+	ActionCount int
+	// HasMoved is set by Finish if the cluster has spent a part of the window in a move, and so maybe in another cell.
+	HasMoved bool
 }
 
-// NewReplay returns the observer of one cluster, for a window that starts at since.
-func NewReplay(candidate *config.Evaluation, since time.Time) *Replay {
-	return &Replay{comparison: newComparison(candidate), since: since}
+// NewReplay returns the observer of the cluster name, for the window from since until until.
+func NewReplay(name string, candidate *config.Evaluation, since, until time.Time) *Replay {
+	query := intervals.Query{UsageQuery: api.UsageQuery{Since: since, Until: until}}
+	return &Replay{comparison: newComparison(candidate), since: since, recorder: intervals.NewRecorder(name, query, nil)}
+}
+
+// ObserveInput precedes an input of the time at.
+func (r *Replay) ObserveInput(machine *cluster.Cluster, at time.Time) error {
+	return r.recorder.ObserveInput(machine, at)
 }
 
 // followLedger makes r.copied the counterpart of original, which has configure.
@@ -62,11 +74,11 @@ func getEvaluation(configure *cluster.Configure) *config.Evaluation {
 // ApplyWork implements cluster.Options.ApplyWork.
 func (r *Replay) ApplyWork(work *cluster.Work, target *ledger.Ledger) (ledger.Output, error) {
 	if work.Now.Before(r.since) || r.failure != nil {
-		return work.ApplyTo(target)
+		return r.recorder.ApplyWork(work, target)
 	}
 	var changed ledger.Output
 	changed, r.failure = r.applyToCopy(work, target)
-	output, err := work.ApplyTo(target)
+	output, err := r.recorder.ApplyWork(work, target)
 	for index := range output.Alerts {
 		visitAlert(&output.Alerts[index], r.addItemInForce)
 	}
@@ -95,13 +107,7 @@ func (r *Replay) applyToCopy(work *cluster.Work, target *ledger.Ledger) (output 
 
 // ObserveOutcome takes the outcome of an input of the time at.
 func (r *Replay) ObserveOutcome(outcome *cluster.Outcome, at time.Time) error {
-	for index := range outcome.Epochs {
-		for _, lost := range outcome.Epochs[index].LostWindows {
-			// Nobody expects the versions before a cluster's first snapshot to be checked.
-			r.HasLostWindow = r.HasLostWindow || !at.Before(r.since) && lost.From > 1
-		}
-	}
-	return r.failure
+	return cmp.Or(r.recorder.ObserveOutcome(outcome, at), r.failure)
 }
 
 // Finish compares the findings of final, sets Result, and closes r.
@@ -123,9 +129,19 @@ func (r *Replay) Finish(final *cluster.Cluster) (err error) {
 			})
 		})
 	}
+	err = cmp.Or(err, r.recorder.Finish(final))
+	var untested []string
+	for _, gap := range r.recorder.GetSummary().BuildReport().Gaps {
+		r.HasMoved = r.HasMoved || gap.Reason == api.GapMoved
+		// The actions of a delay that has ended, and those of a silence, are evaluated when they arrive.
+		if gap.Reason == api.GapLostWindow || gap.Reason == api.GapNeedsSnapshot || gap.Reason == api.GapDelayed && gap.Until.IsZero() {
+			untested = append(untested, fmt.Sprintf("Cluster %s is not tested in its gap %s.", gap.Cluster, gap.Reason))
+		}
+	}
 	// A cluster that was deleted or has moved away has no ledger, and so no findings.
 	if freezeErr == nil || r.ActionCount > 0 {
 		r.Result = new(r.buildResult(r.newUncheckedCount))
+		r.Result.Untested = slices.Compact(untested)
 	}
 	return err
 }

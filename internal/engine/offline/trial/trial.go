@@ -4,6 +4,7 @@ package trial
 
 import (
 	"cmp"
+	"fmt"
 	"io"
 	"maps"
 	"slices"
@@ -44,6 +45,8 @@ type Result struct {
 	Effects []Effect
 	// NewUncheckedCount is the number of further actions for which a rule could not be evaluated.
 	NewUncheckedCount int
+	// Untested describes each part of the cluster's input that neither configuration could evaluate.
+	Untested []string
 }
 
 // item is one rule of an alert, or a finding.
@@ -65,6 +68,7 @@ type run struct {
 	cluster        string
 	evaluation     *config.Evaluation
 	uncheckedCount int
+	untested       []string
 }
 
 // evaluate passes visit each item with its description. A nil evaluation selects the configurations of the export.
@@ -74,6 +78,9 @@ func evaluate(input io.Reader, evaluation *config.Evaluation, visit func(item, s
 		finished.evaluation = inForce
 		visitFindings(final, visit)
 	}}
+	options.ReportUncheckedWindow = func(window export.Window) {
+		finished.untested = append(finished.untested, fmt.Sprintf("Cluster %s is not fully tested: its versions %d to %d read unchecked.", window.Cluster, window.From, window.To))
+	}
 	err = actionfile.ReadDecompressed(input, func(text io.Reader) error {
 		return export.Evaluate(text, options, func(outcome *cluster.EpochOutcome) error {
 			finished.cluster = outcome.Cluster
@@ -133,7 +140,9 @@ func Compare(input io.ReadSeeker, candidate *config.Evaluation) (Result, error) 
 	if err != nil {
 		return Result{}, err
 	}
-	return compared.buildResult(after.uncheckedCount - before.uncheckedCount), nil
+	result := compared.buildResult(after.uncheckedCount - before.uncheckedCount)
+	result.Untested = before.untested
+	return result, nil
 }
 
 // comparison collects the effects in one cluster.
