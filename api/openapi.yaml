@@ -235,6 +235,7 @@ paths:
         - $ref: "#/components/parameters/anyRule"
         - $ref: "#/components/parameters/resolved"
         - $ref: "#/components/parameters/allowStale"
+        - {name: former_owner, in: query, description: "Answer from this cell's incidents, even if the cluster has moved away.", schema: {type: boolean}}
       responses:
         "200":
           description: One line for each incident.

@@ -99,6 +99,12 @@ func (f *alertsFlags) printAlerts(command *cobra.Command, cell *client.Client, _
 		go f.reportOutages(ctx, command, cell)
 	}
 	lineCount, isIncomplete, isFleetQuery := 0, false, f.fleet || f.cursor != ""
+	if !isFleetQuery {
+		var err error
+		if f.fleet, err = f.hasAlertsInFormerCells(command.Context(), cell); err != nil {
+			return err
+		}
+	}
 	var lastRaisedAt time.Time
 	remaining := api.AlertQuery{AlertFilter: f.query.AlertFilter, After: f.query.After, Generation: f.query.Generation, Limit: 1, SkipExpired: f.query.SkipExpired}
 	visit := func(line api.FleetAlert) error {
@@ -113,7 +119,7 @@ func (f *alertsFlags) printAlerts(command *cobra.Command, cell *client.Client, _
 	}
 	err := f.readAlerts(command, cell, visit)
 	// A cell that the cluster has left lists the alerts that it raised, and redirects a query for later ones.
-	if err == nil && lineCount > 0 && f.query.Cluster != "" && !isFleetQuery && lineCount != f.query.Limit {
+	if err == nil && lineCount > 0 && f.query.Cluster != "" && !isFleetQuery && !f.fleet && lineCount != f.query.Limit {
 		_, err = cell.Alerts(command.Context(), remaining)
 	}
 	if client.GetStatusCode(err) == http.StatusTemporaryRedirect && f.canContinueInFleet(remaining) {
@@ -135,6 +141,19 @@ func (f *alertsFlags) printAlerts(command *cobra.Command, cell *client.Client, _
 		return f.reportNoAlerts(command, cell)
 	}
 	return err
+}
+
+// hasAlertsInFormerCells reports whether the flags ask for the past alerts of a cluster that has moved to this cell.
+func (f *alertsFlags) hasAlertsInFormerCells(ctx context.Context, cell *client.Client) (bool, error) {
+	if f.query.Cluster == "" || f.follow || f.query.After != 0 || f.query.Generation != nil {
+		return false, nil
+	}
+	status, err := cell.Status(ctx)
+	if err != nil || status.Cell == "" {
+		return false, err
+	}
+	move, err := cell.FindMove(ctx, f.query.Cluster)
+	return move.Generation > 0 && move.To == status.Cell, err
 }
 
 // canContinueInFleet is false for a list of the newest alerts, which has printed some that may not be among those.

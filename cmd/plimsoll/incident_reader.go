@@ -1,12 +1,14 @@
 package main
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"io"
 	"math"
 	"net/http"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -37,6 +39,9 @@ type incidentReader struct {
 
 func buildReport(command *cobra.Command, flags *clientFlags, cell *client.Client, id string) (*response.Report, error) {
 	incident, err := getClusterIncident(command.Context(), cell, id)
+	if client.GetStatusCode(err) == http.StatusNotFound {
+		incident, err = findFormerIncident(command.Context(), cell, id, err)
+	}
 	if err != nil {
 		return nil, err
 	}
@@ -45,6 +50,16 @@ func buildReport(command *cobra.Command, flags *clientFlags, cell *client.Client
 		err = reader.readIncident()
 	}
 	return reader.builder.Finish(), err
+}
+
+// findFormerIncident returns the incident id if it was resolved before its cluster moved, and otherwise notFound.
+func findFormerIncident(ctx context.Context, cell *client.Client, id string, notFound error) (api.Incident, error) {
+	cluster, _, _ := strings.Cut(id, ":")
+	incidents, err := cell.FindFormerIncidents(ctx, api.IncidentFilter{Cluster: cluster})
+	if index := slices.IndexFunc(incidents, func(listed api.Incident) bool { return listed.ID == id }); index >= 0 {
+		return incidents[index], response.CheckCluster(&incidents[index])
+	}
+	return api.Incident{}, errors.Join(notFound, err)
 }
 
 func isUnavailable(err error) bool {

@@ -1,7 +1,9 @@
 package main
 
 import (
+	"cmp"
 	"context"
+	"fmt"
 
 	"github.com/spf13/cobra"
 
@@ -70,14 +72,24 @@ func (f *incidentsFlags) listIncidents(command *cobra.Command, cell *client.Clie
 		return err
 	}
 	incidents, err := cell.FindIncidents(command.Context(), f.filter, f.includeResolved)
-	switch {
-	case err != nil:
+	if err != nil {
 		return err
+	}
+	var incompleteErr error
+	if f.includeResolved && f.filter.Cluster != "" {
+		former, err := cell.FindFormerIncidents(command.Context(), f.filter)
+		if incidents = append(incidents, former...); err != nil {
+			command.PrintErrln(display.Escape(fmt.Sprintf("The incidents from before the cluster's last move may be missing: %v", err)))
+			incompleteErr = exitUnchecked
+		}
+	}
+	switch {
 	case f.output.format == formatJSON:
-		return writeJSONLines(command.OutOrStdout(), incidents)
+		err = writeJSONLines(command.OutOrStdout(), incidents)
 	case len(incidents) == 0:
 		command.PrintErrln("No incidents.")
-		return nil
+	default:
+		err = display.WriteIncidentTable(command.OutOrStdout(), incidents)
 	}
-	return display.WriteIncidentTable(command.OutOrStdout(), incidents)
+	return cmp.Or(err, incompleteErr)
 }

@@ -259,7 +259,13 @@ func (m *Mover) selectOwners(ctx context.Context, index *cellmap.Index, names []
 	if len(names) == 0 {
 		return assignments, nil
 	}
+	const maxLoggedNameCount = 5
 	loads := m.cells.ListLoads(ctx)
+	for _, cell := range index.CellMap().Cells {
+		if _, hasLoad := loads[cell.Name]; !hasLoad && cell.State == api.CellActive {
+			m.options.Logger.Warn("placing new clusters without a cell that has not reported its load", "cell", cell.Name, "first_clusters", names[:min(len(names), maxLoggedNameCount)])
+		}
+	}
 	balance := m.newBalancer(index, loads)
 	if _, isReachable := loads[m.getDirectory()]; !isReachable {
 		return assignments, nil

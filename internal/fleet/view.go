@@ -11,6 +11,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/to-harbor/plimsoll/action"
 	"github.com/to-harbor/plimsoll/api"
 	"github.com/to-harbor/plimsoll/client"
 )
@@ -235,8 +236,26 @@ func (v *View) fetchReport(ctx context.Context, cell string) cellReport {
 	clusters := slices.DeleteFunc(slices.Clone(v.lastClusters[cell]), func(cluster api.ClusterStatus) bool {
 		return isListed[cluster.Cluster] || v.ownership.Index().FindRoute(cluster.Cluster).Cell != cell
 	})
+	if summary.State != api.StateCurrent {
+		clusters = append(clusters, v.listUnreportedClusters(cell, slices.Concat(status.Clusters, clusters))...)
+	}
 	for i := range clusters {
 		markUnchecked(&clusters[i], summary.Reason)
 	}
 	return cellReport{summary, slices.Concat(status.Clusters, clusters), status.HasAllClusters(), status.LagsDirectory}
+}
+
+// listUnreportedClusters returns the clusters that the directory gives to cell, and of which known has no epoch.
+func (v *View) listUnreportedClusters(cell string, known []api.ClusterStatus) (clusters []api.ClusterStatus) {
+	index, isKnown := v.ownership.Index(), map[string]bool{}
+	for _, cluster := range known {
+		name, _ := action.SplitEpoch(cluster.Cluster)
+		isKnown[name] = true
+	}
+	for name, move := range index.CellMap().Moves {
+		if !isKnown[name] && move.Done && !move.Deleted && move.To == cell {
+			clusters = append(clusters, api.ClusterStatus{Cluster: name})
+		}
+	}
+	return clusters
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"io"
+	"maps"
 	"net/http"
 	"path/filepath"
 	"slices"
@@ -181,6 +182,21 @@ func addCell(t *testing.T, fleet *localcell.Fleet, name string) *localcell.Cell 
 	return added
 }
 
+// requirePlacement returns the one of expectedCells that owns the new cluster name. A cell that stalls for a second is left
+// out of a placement, which its log must show. The cluster is then moved.
+func requirePlacement(t *testing.T, fleet *localcell.Fleet, operator *client.Client, name string, expectedCells ...string) string {
+	t.Helper()
+	move, err := operator.FindMove(t.Context(), name)
+	require.NoError(t, err)
+	if slices.Contains(expectedCells, move.To) {
+		return move.To
+	}
+	home := fleet.Cells[slices.IndexFunc(fleet.CellMap.Cells, func(cell api.Cell) bool { return cell.Name == move.From })]
+	require.Regexp(t, "has not reported its load.*"+name, home.Nodes[0].ReadLogTail(), "cell %s owns %s, expected one of %s", move.To, name, expectedCells)
+	moveCluster(t, operator, name, expectedCells[0])
+	return expectedCells[0]
+}
+
 func TestNewClustersGoToTheirPinOrTheLeastLoadedCell(t *testing.T) {
 	fleet, operator := startFleet(t, localcell.NewDefaultCells(2), localcell.Options{NodeCount: 1})
 	requireClusterCounts := func(expected ...int) {
@@ -193,18 +209,25 @@ func TestNewClustersGoToTheirPinOrTheLeastLoadedCell(t *testing.T) {
 		}
 		require.Equal(t, expected, actual)
 	}
+	counts := map[string]int{"c1": 0, "c2": 0}
 	for index := range 9 {
 		if index == 6 {
 			requireClusterCounts(3, 3)
 			addCell(t, fleet, "c3")
-			time.Sleep(time.Second) // Both homes have synchronized by then.
+			counts["c3"] = 0
 		}
-		sendViolations(t, operator, fmt.Sprintf("cluster-%d:1", index))
+		name, leastCount := fmt.Sprint("cluster-", index), slices.Min(slices.Collect(maps.Values(counts)))
+		sendViolations(t, operator, name+":1")
+		leastLoaded := slices.DeleteFunc(slices.Sorted(maps.Keys(counts)), func(cell string) bool { return counts[cell] > leastCount })
+		counts[requirePlacement(t, fleet, operator, name, leastLoaded...)]++
 	}
 	requireClusterCounts(3, 3, 3)
 
 	runCommand(t, fleet.Cells[1], 0, "cells", "pin", "eu-*", "c3")
 	sendViolations(t, operator, "eu-1:1", "eu-2:1", "eu-3:1")
+	for _, name := range []string{"eu-1", "eu-2", "eu-3"} {
+		requirePlacement(t, fleet, operator, name, "c3")
+	}
 	requireClusterCounts(3, 3, 6)
 	require.Contains(t, runCommand(t, fleet.Cells[0], 2, "cells", "drain", "c3"), "eu-* is pinned to cell c3")
 	require.Contains(t, runCommand(t, fleet.Cells[0], 2, "cells", "drain", "c1"), "keeps the directory")

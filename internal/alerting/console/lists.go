@@ -35,11 +35,14 @@ func (l *IncidentList) SetRows(incidents []api.Incident) {
 
 // DescribeEmptyList returns what stands in place of a list without rows.
 func (l *IncidentList) DescribeEmptyList() string {
-	if text := l.View.DescribeEmptyList(); text != noRowsText || !l.MayOmitResolved {
+	if text := l.View.DescribeEmptyList(); text != noRowsText || !l.MayOmitResolved && !l.OmitsFormerCells() {
 		return text
 	}
 	return "None among those that the cell has kept"
 }
+
+// OmitsFormerCells reports that the list lacks the incidents that were resolved before the cluster arrived.
+func (l *IncidentList) OmitsFormerCells() bool { return l.IncludeResolved && l.HasArrived }
 
 // GetNextOffset returns the offset of the next page, which is TotalCount if there is none.
 func (l *IncidentList) GetNextOffset() int { return l.Offset + len(l.Incidents) }
@@ -50,6 +53,14 @@ type AlertList struct {
 	Alerts []api.Alert
 	// NextBefore selects the older alerts. It is 0 if there are none.
 	NextBefore uint64
+}
+
+// DescribeEmptyList returns what stands in place of a list without rows.
+func (l *AlertList) DescribeEmptyList() string {
+	if text := l.View.DescribeEmptyList(); text != noRowsText || !l.HasArrived {
+		return text
+	}
+	return "None in this cell"
 }
 
 // SetRows takes the newest PageLength+1 matches, in order of seq.

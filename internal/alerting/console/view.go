@@ -49,6 +49,14 @@ type View struct {
 	NameWarning string
 	// HasScope reports that the token is limited to some tenants or clusters, so the view has nothing about the cell.
 	HasScope bool
+	// Owner is set if another cell has Filter.Cluster, and HasArrived if that cluster has moved to this one.
+	Owner      *api.Cell
+	HasArrived bool
+}
+
+// DescribeOwner says where the console of the cell owner is.
+func DescribeOwner(owner *api.Cell) string {
+	return "open that cell's console at " + display.JoinFirst(owner.Servers, maxNamedClusters)
 }
 
 // Banner is the verdict at the top of a view. Nothing else on the page is green unless it is.
@@ -86,6 +94,9 @@ func (v *View) DescribeEmptyList() string {
 	}
 	if v.isClusterRetired() {
 		return "Nothing to show: the cluster is retired, and is not checked"
+	}
+	if v.NameWarning != "" && v.Status.RemoteClusterCount > 0 {
+		return "Nothing in this cell has that name"
 	}
 	if v.NameWarning != "" {
 		return "Nothing has that name"
@@ -138,6 +149,10 @@ func (v *View) GetBanner() Banner {
 	if v.NameWarning != "" {
 		warn(v.NameWarning)
 	}
+	if count := v.Status.RemoteClusterCount; count > 0 {
+		banner.Level = max(banner.Level, levelNote)
+		banner.Text += fmt.Sprintf(" This page covers only cell %s, and not the %s of other cells.", v.Status.Cell, english.Plural(count, "cluster", ""))
+	}
 	return banner
 }
 
@@ -148,10 +163,14 @@ func (v *View) rateClusters() Banner {
 		return Banner{levelCritical, "Node " + v.Status.Node + " has no quorum. It cannot say that any cluster is checked, and this page may be incomplete."}
 	case !v.IsConfirmed:
 		return Banner{levelWarning, "Node " + v.Status.Node + " is catching up. This page may be incomplete."}
+	case v.Owner != nil:
+		return Banner{levelWarning, "Cluster " + v.Filter.Cluster + " is owned by cell " + v.Owner.Name + "; " + DescribeOwner(v.Owner) + "."}
 	case v.IsClusterUnknown():
 		return Banner{levelCritical, "This cell has no cluster named " + v.Filter.Cluster + "."}
 	case v.isClusterRetired():
 		return Banner{levelWarning, "Cluster " + v.Filter.Cluster + " is retired, and is not checked."}
+	case len(clusters) == 0 && v.Status.RemoteClusterCount > 0:
+		return Banner{levelWarning, "This cell checks no cluster."}
 	case len(clusters) == 0:
 		return Banner{levelWarning, "No cluster is being checked. Start plimsoll agent or plimsoll send."}
 	}

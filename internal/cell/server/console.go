@@ -17,6 +17,7 @@ import (
 	"github.com/to-harbor/plimsoll/internal/alerting/incident"
 	"github.com/to-harbor/plimsoll/internal/alerting/verdict"
 	"github.com/to-harbor/plimsoll/internal/engine/ledger"
+	"github.com/to-harbor/plimsoll/internal/fleet"
 )
 
 // consoleTimeout bounds each wait of a view. The page asks again soon, and a late answer would only show as stale.
@@ -34,6 +35,7 @@ func (s *Server) newView(ctx context.Context, filter api.IncidentFilter) *consol
 	_, err := s.confirmRead(ctx)
 	view := &console.View{Status: s.selectStatus(ctx, s.reader.GetStatus()), Filter: filter, HasScope: getScope(ctx) != nil}
 	view.IsConfirmed = err == nil && view.Status.Ready
+	s.addFleetFacts(ctx, view)
 	view.OpenIncidents = s.listIncidents(ctx, &view.Status, api.IncidentFilter{Cluster: filter.Cluster}, false, false)
 	if view.IsConfirmed {
 		view.NameWarning = s.describeUnknownNames(ctx, &view.Status, filter)
@@ -41,10 +43,27 @@ func (s *Server) newView(ctx context.Context, filter api.IncidentFilter) *consol
 	return view
 }
 
+// addFleetFacts keeps the part of one cell from reading as the whole.
+func (s *Server) addFleetFacts(ctx context.Context, view *console.View) {
+	index, own := s.options.Ownership.Index(), s.options.Ownership.Cell()
+	switch move := index.FindMove(view.Filter.Cluster); {
+	case own == "":
+	case view.Filter.Cluster == "":
+		view.Status.RemoteClusterCount = getScope(ctx).CountRemoteClusters(index.CellMap(), own)
+	case !move.Done || !getScope(ctx).CoversCluster(view.Filter.Cluster):
+	case move.To == own:
+		view.HasArrived = move.Generation > 0 && move.From != own
+	default:
+		owner, _ := index.FindCell(move.To)
+		view.Owner = &owner
+	}
+}
+
 // replaceRedirect turns a redirect into an error that names the owner, because a page's script cannot read a redirect.
 func replaceRedirect(err error) error {
-	if isMisdirected(err) {
-		return newHTTPError(http.StatusMisdirectedRequest, "%s; open that cell's console", err.Error())
+	if misdirected, isMisdirected := errors.AsType[*fleet.MisdirectedError](err); isMisdirected {
+		owner, _ := misdirected.Index.FindCell(misdirected.Route.Cell)
+		return newHTTPError(http.StatusMisdirectedRequest, "%s; %s", err.Error(), console.DescribeOwner(&owner))
 	}
 	return err
 }

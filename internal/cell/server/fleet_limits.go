@@ -79,6 +79,11 @@ func (s *Server) getUsage(w http.ResponseWriter, r *http.Request) error {
 // collectUsage fails if this node cannot answer for its own cell. If it cannot list the other cells, it also returns
 // reports that give a lower bound.
 func (s *Server) collectUsage(ctx context.Context) ([]limits.CellReport, error) {
+	return limits.CollectReports(func() ([]limits.CellReport, error) { return s.askCellsForUsage(ctx) },
+		func() map[string]api.Move { return s.options.Ownership.Index().CellMap().Moves })
+}
+
+func (s *Server) askCellsForUsage(ctx context.Context) ([]limits.CellReport, error) {
 	ctx, cancel := context.WithTimeout(ctx, cellUsageTimeout)
 	defer cancel()
 	own, err := s.readUsage(ctx)

@@ -28,8 +28,12 @@ var silenceIDPattern = regexp.MustCompile(`^[A-Za-z0-9_-]{1,64}$`)
 func (s *Server) getIncidents(w http.ResponseWriter, r *http.Request) error {
 	p := readParameters(r)
 	filter, includeResolved, allowStale := p.getIncidentFilter(), p.getBool("resolved"), p.getBool("allow_stale")
+	ownedCluster := filter.Cluster
+	if p.getBool("former_owner") {
+		ownedCluster = ""
+	}
 	var annotate func(*api.Incident)
-	err := s.readCluster(r, p, filter.Cluster, s.selectConfirmation(allowStale), func() error {
+	err := s.readCluster(r, p, ownedCluster, s.selectConfirmation(allowStale), func() error {
 		annotate = incident.NewAnnotator(new(s.reader.GetStatus()))
 		return nil
 	})
@@ -44,8 +48,8 @@ func (s *Server) getIncidents(w http.ResponseWriter, r *http.Request) error {
 			}
 		}
 		// The incidents of a cluster that has left meanwhile are absent.
-		if filter.Cluster != "" {
-			return s.options.Ownership.CheckRead(filter.Cluster)
+		if ownedCluster != "" {
+			return s.options.Ownership.CheckRead(ownedCluster)
 		}
 		return nil
 	})

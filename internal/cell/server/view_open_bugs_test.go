@@ -11,10 +11,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"github.com/to-harbor/plimsoll/api"
-	"github.com/to-harbor/plimsoll/internal/config"
 	"github.com/to-harbor/plimsoll/internal/fleet"
-	"github.com/to-harbor/plimsoll/internal/fleet/limits"
 )
 
 // waitForViewText returns the first reply to a GET of path that contains expected. A view of a busy node can lack any part.
@@ -37,22 +34,6 @@ func startCellsAfterMove(t *testing.T) (former, owner *testServer) {
 	return cells[0], cells[1]
 }
 
-func TestOpenBugConsoleIgnoresOtherCells(t *testing.T) {
-	former, owner := startCellsAfterMove(t)
-	waitForViewText(t, former, "/console/overview", "No cluster is being checked")
-	waitForViewText(t, former, "/console/alerts/eu-1:5", "This cell has no cluster named eu-1")
-	require.NotContains(t, waitForViewText(t, former, "/console/incidents/eu-1:5:node-overcommit", "owned by cell c2"), "/#/")
-	require.NotContains(t, waitForViewText(t, owner, "/console/alerts?cluster=eu-1", `id="alerts"`), "#/alerts/eu-1:5")
-
-	former.checkActions(t, `{"cluster":"eu-2","version":1,"put_node":{"name":"n"}}`)
-	waitForViewText(t, former, "/console/incidents?tenant=acme", "Nothing has that name")
-	require.EventuallyWithT(t, func(c *assert.CollectT) {
-		former.postActions(`{"cluster":"eu-2","version":1,"heartbeat":{}}`)
-		require.Contains(c, former.sendRequest("GET /console/overview", nil).body, `"banner healthy" role="status">1 cluster current. 0 open incidents.`)
-	}, time.Minute, 10*time.Millisecond)
-	t.Skip("expected failure: the former cell's console is green, and the owner's lacks the alert")
-}
-
 func refuseConnections(t *testing.T, s *testServer) {
 	require.NoError(t, s.Listener.Close())
 	s.Config.SetKeepAlivesEnabled(false)
@@ -70,36 +51,6 @@ func TestOpenBugProbeErrorHasItsCauseAfterTheDigest(t *testing.T) {
 		require.ErrorContains(c, err, strings.Repeat("A", 200))
 	}, 20*time.Second, 10*time.Millisecond)
 	t.Skip("expected failure: the URL fills the summary")
-}
-
-func TestOpenBugFleetStatusOmitsAMovedCluster(t *testing.T) {
-	former, owner := startCellsAfterMove(t)
-	refuseConnections(t, owner)
-	require.NotContains(t, waitForViewText(t, former, "/v1/fleet/status", string(api.ReasonCellUnreachable)), `"cluster":"eu-1"`)
-	t.Skip("expected failure: the status does not list eu-1 as unchecked")
-}
-
-// collectUsage reads the cells at different times, as this test does.
-func TestOpenBugLimitReadsWithinDuringAMove(t *testing.T) {
-	cells := startCells(t, 2)
-	cells[0].checkActions(t, twoTenants)
-	waitForUsage := func(index, expectedClusterCount int) (report limits.CellReport) {
-		require.EventuallyWithT(t, func(c *assert.CollectT) {
-			usage, err := cells[index].handler.readUsage(t.Context())
-			require.NoError(c, err)
-			require.Len(c, usage.Clusters, expectedClusterCount)
-			report.Usage = usage
-		}, time.Minute, 10*time.Millisecond)
-		return report
-	}
-	waitForUsage(0, 1)
-	targetReport := waitForUsage(1, 0)
-	_, err := cells[0].client.MoveCluster(t.Context(), "eu-1", "c2")
-	require.NoError(t, err)
-	parsed, err := config.Read(strings.NewReader("fleet_limits: [{name: cpus, limit: 1, resource: cpu}]"))
-	require.NoError(t, err)
-	require.Equal(t, api.LimitWithin, limits.BuildStatus(&parsed.FleetLimits[0], []limits.CellReport{waitForUsage(0, 0), targetReport}).State)
-	t.Skip("expected failure: acme holds 2 of 1 in a cluster that is in neither report")
 }
 
 func TestOpenBugTenantSeesItsOwnHolderAsTheLargest(t *testing.T) {
