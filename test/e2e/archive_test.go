@@ -306,7 +306,9 @@ func TestExportAndConfigTestReadWindowOfTime(t *testing.T) {
 	require.Contains(t, stdout, "eu-1 node-overcommit (warning, page): alerts +2 -0, findings +3 -0")
 	require.Contains(t, stderr, "Replayed 4 actions.\nTested on 2 clusters.")
 	unchanged := harness.WriteFile(t, "unchanged.yaml", "{}")
-	harness.RunCommand(t, 0, "config", "test", unchanged, "--archive", directory, "--since", since)
+	harness.RunCommand(t, 0, "config", "test", unchanged, "--archive", directory, "--since", since, "--until", until)
+	_, stderr = harness.RunCommand(t, 3, "config", "test", unchanged, "--archive", directory, "--since", since)
+	require.Contains(t, stderr, "Cluster eu-1 is not tested in its gap delayed.")
 	_, stderr = harness.RunCommand(t, 3, "config", "test", unchanged, "--archive", directory, "--since", "7d")
 	require.Regexp(t, `Not tested: the time from .* is missing from the archive.\nReplayed 6 actions`, stderr)
 
