@@ -39,7 +39,9 @@ func (c *Client) FindFormerIncidents(ctx context.Context, filter api.IncidentFil
 		}
 	}
 	// The cluster's next cell has continued an incident that has moved.
-	incidents = slices.DeleteFunc(incidents, func(listed api.Incident) bool { return listed.Resolution == "" || listed.Resolution == api.ResolutionMoved })
+	incidents = slices.DeleteFunc(incidents, func(listed api.Incident) bool {
+		return listed.Resolution == "" || listed.Resolution == api.ResolutionMoved
+	})
 	slices.SortStableFunc(incidents, func(a, b api.Incident) int { return b.ResolvedAt.Compare(a.ResolvedAt) })
 	return incidents, errors.Join(failures...)
 }

@@ -310,7 +310,7 @@ func TestExportAndConfigTestReadWindowOfTime(t *testing.T) {
 	_, stderr = harness.RunCommand(t, 3, "config", "test", unchanged, "--archive", directory, "--since", since)
 	require.Contains(t, stderr, "Cluster eu-1 is not tested in its gap delayed.")
 	_, stderr = harness.RunCommand(t, 3, "config", "test", unchanged, "--archive", directory, "--since", "7d")
-	require.Regexp(t, `Not tested: the time from .* is missing from the archive.\nReplayed 6 actions`, stderr)
+	require.Regexp(t, `Not tested: the time from .* is missing from the archive.\nCluster eu-1 is not tested in its gap delayed.\nReplayed 6 actions`, stderr)
 
 	// The later timeline continues the test after the time in which no cell ran.
 	restoreCell(t, cell, "--replace", "standalone", "--from", directory)
