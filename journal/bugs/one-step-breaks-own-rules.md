@@ -9,7 +9,7 @@ whose cluster then waited for good.
 
 | Option | Outcome |
 |---|---|
-| Wait for room before the step | It needs a trial ledger, and the cluster never continues. Not built. |
+| Wait for room before the step | The cluster never continues. Used only for earlier logs. |
 | Suspend the own rules of that cluster | Every later action is `unchecked`, and one tenant could cause that. Not built. |
 | Store all conditions of a subject in one record | No gate, but every reader of the tracker works by handle: pages, reviews, checkpoints. Not built. |
 | **A budget for listed conditions** | Chosen. A verdict needs only the subject's bits, which take constant memory. |
@@ -17,8 +17,9 @@ whose cluster then waited for good.
 **Fix.** Each call of a ledger may list an eighth of what is free below the limit in the log. A further condition is a bit in its subject's result, and one condition for each rule counts those.
 A snapshot and a rebuild spend the budget in the order of the keys, because the order of the records differs between nodes. A loaded ledger lists exactly the stored conditions, so the file's format is unchanged.
 
-**Still open** for a log of feature version 3, whose digests cover the keys of the conditions.
+**A log of feature version 3** has digests that cover the keys of the conditions, so it lists them all. A snapshot there that at least doubles its ledger is first evaluated in a ledger of its own, and waits until
+twice the size of its conditions is free. That stops one cluster instead of the cell. Any other action of such a log is still unbounded.
 
-**Tests.** `TestOneStepThatBreaksOwnRulesStaysWithinTheMemoryLimit`; `TestUnlistedFindingsChangeNoVerdict` compares random histories under random limits with an unlimited ledger, and with one that is restored.
+**Tests.** `TestOneStepThatBreaksOwnRulesStaysWithinTheMemoryLimit`, `TestSnapshotOfAnEarlierFeatureVersionWaitsForTheMemoryOfItsFindings`; `TestUnlistedFindingsChangeNoVerdict` compares random histories under random limits with an unlimited ledger, and with one that is restored.
 
-**Cost.** The ledger above has 1.3 MB. A snapshot or a rebuild evaluates each newly broken subject twice. A ledger without own rules does no further work.
+**Cost.** The ledger above has 1.3 MB. A process with 30 rules and a snapshot of 200,000 pods was killed at 768 MiB before, and now peaks at 309 MiB. A snapshot or a rebuild evaluates each newly broken subject twice. A ledger without own rules does no further work.

@@ -384,5 +384,10 @@ func (l *Ledger) updateLimitsAndBaselines(after *measurement) {
 		baselines[key] = baseline
 	}
 	maps.DeleteFunc(l.raisedFrom, func(key counterKey, earlier int64) bool { return !after.isUsedAbove(key, 0) || limits[key] <= earlier })
+	maps.DeleteFunc(l.onceListed, func(key counterKey, _ bool) bool {
+		_, isKept := limits[key]
+		return !isKept
+	})
+	clear(l.relisted)
 	l.lastLimits, l.baselines = limits, baselines
 }

@@ -24,9 +24,17 @@ func (l *Ledger) listShares(key deviceKey) (shares []*entry) {
 
 // recordRaises precedes a put_pool. It records the baselines above which body raises a limit.
 func (l *Ledger) recordRaises(body *action.PutPool, isSnapshot bool) {
+	listed := l.collectListedLimits()
 	recordLimits := func(key counterKey, limits action.Amounts) {
 		for _, limit := range limits {
 			key.name = limit.Name
+			if l.baselines[key] == 0 && !l.onceListed[key] {
+				delete(l.baselines, key)
+			}
+			if _, isListed := listed[key]; l.onceListed[key] && !isListed {
+				l.relisted[key] = true
+			}
+			l.onceListed[key] = true
 			baseline, hasBaseline := l.baselines[key]
 			switch _, isRaised := l.raisedFrom[key]; {
 			case !hasBaseline || limit.Value <= max(baseline, l.lastLimits[key]):

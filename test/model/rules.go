@@ -179,7 +179,8 @@ func (c *comparison) evaluateCounters() {
 		c.isUnchecked = c.isUnchecked || isSuccessorOver && c.isSnapshot && !c.IsUncovered(rule)
 		if !c.after.isUsedAbove(key, limit) {
 			baseline, hasBaseline := c.baselines[key]
-			c.broken.addIf(hasBaseline && (isRaised || baseline > 0 || c.before.isListed[key]) && c.after.isUsedAbove(key, baseline), api.RuleCapacityInflated)
+			isWithdrawn := c.relisted[key] || c.onceListed[key] && !c.after.isListed[key]
+			c.broken.addIf(hasBaseline && (isRaised || baseline > 0 || c.before.isListed[key] || isWithdrawn) && c.after.isUsedAbove(key, baseline), api.RuleCapacityInflated)
 			continue
 		}
 		if key.isInPool() && c.areDevicesStale() {

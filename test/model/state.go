@@ -44,10 +44,12 @@ type Ledger struct {
 	// stepwiseRenames has those of pendingRenames that began while other devices still consumed the former counter.
 	stepwiseRenames set[counterKey]
 	// lastLimits and baselines cover the pool and device counters that are listed or in use.
-	lastLimits          map[counterKey]int64
-	baselines           map[counterKey]int64
-	reportedUnprotected set[string]
-	coverage            []action.CoverageGap
+	lastLimits map[counterKey]int64
+	baselines  map[counterKey]int64
+	// onceListed has those of them that a put_pool has listed, and relisted those that the current action has listed after a withdrawal.
+	onceListed, relisted set[counterKey]
+	reportedUnprotected  set[string]
+	coverage             []action.CoverageGap
 
 	definitions       map[namedKey]*published[action.PutCounter]
 	holders           map[string]*holder
@@ -234,6 +236,8 @@ func NewLedger(pricing Pricing) *Ledger {
 		heldDevices:            map[deviceKey]*heldDevice{},
 		formerCosts:            map[deviceKey]action.Amounts{},
 		lastLimits:             map[counterKey]int64{},
+		relisted:               set[counterKey]{},
+		onceListed:             set[counterKey]{},
 		baselines:              map[counterKey]int64{},
 		reportedUnprotected:    set[string]{},
 		definitions:            map[namedKey]*published[action.PutCounter]{},

@@ -251,10 +251,24 @@ func buildPodSnapshot(name string, podCount int64) action.Action {
 	return action.Action{Cluster: name, Version: 1, Body: snapshot}
 }
 
-func TestOpenBugOneSnapshotThatBreaksOwnRulesExceedsTheMemoryLimit(t *testing.T) {
+func TestSnapshotOfAnEarlierFeatureVersionWaitsForTheMemoryOfItsFindings(t *testing.T) {
 	c := startSmallCell(t, feature.Release030)
-	require.NoError(t, c.applyConfig("n1", buildPodRules(24, "pod.name == 'absent'"), 1))
+	require.NoError(t, c.applyConfig("n1", buildPodRules(24, "cluster == 'compliant'"), 1))
+	for _, name := range []string{testCluster, "compliant"} {
+		require.NoError(t, c.submitActions("n1", buildPodSnapshot(name, 5000)))
+		c.RunFor(time.Second)
+	}
+	c.waitUntilChecked("compliant", 1)
+	require.Less(t, c.nodes["n1"].Status().Memory.LedgerBytes, int64(smallMemoryLimitBytes/4))
+	require.Contains(t, fmt.Sprint(c.nodes["n1"].Status().Warnings), "1 clusters, such as "+testCluster)
+}
+
+func TestOpenBugOneActionThatBreaksOwnRulesExceedsTheMemoryLimit(t *testing.T) {
+	c := startSmallCell(t, feature.Release030)
+	require.NoError(t, c.applyConfig("n1", buildPodRules(24, "!has(pod.namespace)"), 1))
 	require.NoError(t, c.submitActions("n1", buildPodSnapshot(testCluster, 5000)))
+	c.waitUntilChecked(testCluster, 1)
+	require.NoError(t, c.submitActions("n1", action.Action{Cluster: testCluster, Version: 2, PrevVersion: 1, Body: &action.PutNamespace{Name: buildBind(0).Namespace}}))
 	c.RunFor(5 * time.Second)
 	require.Greater(t, c.nodes["n1"].Status().Memory.LedgerBytes, int64(smallMemoryLimitBytes), "the bug is fixed: remove its known issue")
 	t.Skip("expected failure")

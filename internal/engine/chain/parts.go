@@ -49,7 +49,9 @@ type Assembled struct {
 	PartCount  int
 	// ReplacesAction says that a waiting action of the same version was dropped.
 	ReplacesAction bool
-	chain          *Chain
+	// GrowthBytes is the most that the parts can take in a ledger. Only PeekSnapshot sets it.
+	GrowthBytes int64
+	chain       *Chain
 }
 
 // ReadPart decodes part index from the key-value store.
@@ -191,6 +193,16 @@ func (c *Chain) findApplicableAssembly(step *Step) *Assembly {
 			c.output.HasOversizedAssembly = true
 		default:
 			return assembly
+		}
+	}
+	return nil
+}
+
+// PeekSnapshot returns the lowest complete snapshot that the chain has not passed, or nil.
+func (c *Chain) PeekSnapshot() *Assembled {
+	for _, assembly := range c.state.Assemblies {
+		if !assembly.IsTransaction && !assembly.IsMixed && assembly.isComplete() {
+			return &Assembled{Version: assembly.Version, IsSnapshot: true, PartCount: assembly.PartCount, GrowthBytes: assembly.Growth.CountBytes(), chain: c}
 		}
 	}
 	return nil

@@ -88,6 +88,7 @@ type Cluster struct {
 	hasLateArrival bool
 	resources      Resources
 	compacted      ledgerSize
+	measured       measuredSnapshot
 	isInputEnded   bool
 	// isLoaded says that the cluster comes from a file or a transfer, so this node may have a durable file of it.
 	isLoaded bool
@@ -188,7 +189,7 @@ type Resources struct {
 	IsParallel bool
 	// SpillBytes, unless it is 0, replaces Options.SpillBytes.
 	SpillBytes int
-	// If IsGrowthLimited is set, no step starts whose configuration adds more than GrowthBytes to the ledger.
+	// If IsGrowthLimited is set, no step starts whose own rules add more than GrowthBytes to the ledger.
 	IsGrowthLimited bool
 	GrowthBytes     int64
 }

@@ -20,24 +20,35 @@ func (c *Cluster) estimateGrowth(configure *Configure, limitBytes int64) (byteCo
 
 // exceedsGrowthLimit reports whether the next step, of which there must be one, has to wait for Resources.GrowthBytes.
 func (c *Cluster) exceedsGrowthLimit() bool {
-	if !c.resources.IsGrowthLimited || c.isDraining() || c.queue[0].Configure == nil {
+	if !c.resources.IsGrowthLimited {
 		return false
 	}
-	next := &c.queue[0]
-	if !next.isMeasured && next.Configure.Supersedes(c.state.Configure) {
-		next.growthBytes, next.isMeasured = c.estimateGrowth(next.Configure, c.computeLedgerLimit(next.Configure)), true
-	}
-	if next.growthBytes > c.resources.GrowthBytes {
+	growthBytes := c.measureNextGrowth()
+	if growthBytes > c.resources.GrowthBytes {
 		return true
 	}
-	c.resources.GrowthBytes -= next.growthBytes
+	c.resources.GrowthBytes -= growthBytes
 	return false
+}
+
+func (c *Cluster) measureNextGrowth() int64 {
+	if c.isDraining() {
+		return c.measureSnapshotGrowth()
+	}
+	next := &c.queue[0]
+	if next.Configure != nil && !next.isMeasured && next.Configure.Supersedes(c.state.Configure) {
+		next.growthBytes, next.isMeasured = c.estimateGrowth(next.Configure, c.computeLedgerLimit(next.Configure)), true
+	}
+	return next.growthBytes
 }
 
 // GetAwaitedGrowth returns the Resources.GrowthBytes that the next step has been found to need, with its configuration, or
 // else 0 and the present one.
 func (c *Cluster) GetAwaitedGrowth() (int64, *Configure) {
-	if c.isDraining() || len(c.queue) == 0 || c.queue[0].growthBytes == 0 {
+	if c.isDraining() {
+		return c.getSnapshotGrowth(), c.state.Configure
+	}
+	if len(c.queue) == 0 || c.queue[0].growthBytes == 0 {
 		return 0, c.state.Configure
 	}
 	return c.queue[0].growthBytes, c.queue[0].Configure

@@ -34,6 +34,8 @@ type counter struct {
 	changeIndex           uint32
 	mask                  rules.Mask
 	isListed, hasBaseline bool
+	// isWithdrawn reports that the counter has been listed and unlisted in a pool, under feature.FirstListings.
+	isWithdrawn bool
 	// raise is the republish that raised the limit above the baseline under live charges, if any. It is immutable.
 	raise offheap.Pinned[api.Republish]
 }
@@ -153,13 +155,31 @@ func (t *Table) PrefetchRows(p *store.Prefetcher) { t.rows.PrefetchRows(p) }
 // PrefetchPair queues the counters at index and after it.
 func (t *Table) PrefetchPair(p *store.Prefetcher, index uint32) { t.rows.PrefetchPair(p, index) }
 
+// The stored values of counter.isListed and counter.isWithdrawn.
+const (
+	storedUnlisted = iota
+	storedListed
+	storedWithdrawn
+)
+
+func (c *counter) encodeListing() int64 {
+	switch {
+	case c.isListed:
+		return storedListed
+	case c.isWithdrawn:
+		return storedWithdrawn
+	default:
+		return storedUnlisted
+	}
+}
+
 // WriteCounters writes the counters of a pool or device, without what their charges determine.
 func (t *Table) WriteCounters(w *format.Writer) {
 	for index, written := range t.rows.All() {
 		w.StartRecord(format.TagCounter)
 		w.WriteStrings(t.rows.Name(index))
-		w.WriteIntegers(written.limit, written.baseline)
-		w.WriteFlags(written.isListed, written.raise.Get() != nil)
+		w.WriteIntegers(written.limit, written.baseline, written.encodeListing())
+		w.WriteFlags(written.raise.Get() != nil)
 		if raise := written.raise.Get(); raise != nil {
 			w.WriteRepublish(raise)
 		}

@@ -267,6 +267,9 @@ func (u *Updater) listLimits(scope Scope, table *Table, limits action.Amounts) {
 			continue
 		}
 		u.touchLimit(scope, table, index)
+		if listed.baseline == 0 && !listed.isListed && !listed.isWithdrawn && u.Reporter.Settings.Has(feature.FirstListings) {
+			listed.hasBaseline = false // It was only charged so far.
+		}
 		if listed.hasBaseline && limit.Value > max(listed.limit, listed.baseline) {
 			u.recordRaise(scope, listed, limit.Value)
 		}
@@ -297,7 +300,7 @@ func (u *Updater) unlistLimit(scope Scope, table *Table, index uint32) {
 		return
 	}
 	u.touchLimit(scope, table, index)
-	unlisted.isListed = false
+	unlisted.isListed, unlisted.isWithdrawn = false, scope.IsInPool() && u.Reporter.Settings.Has(feature.FirstListings)
 	if !scope.IsInPool() {
 		unlisted.limit = 0
 	}
@@ -398,7 +401,9 @@ func (u *Updater) ReadCounter(r *format.Reader, table *Table) {
 		return
 	}
 	restored := table.rows.Get(u.ensureRow(table, 0, name))
-	*restored = counter{limit: r.ReadInteger(), baseline: r.ReadInteger(), isListed: r.ReadFlag(), hasBaseline: true}
+	*restored = counter{limit: r.ReadInteger(), baseline: r.ReadInteger(), hasBaseline: true}
+	listing := r.ReadBounded(storedWithdrawn)
+	restored.isListed, restored.isWithdrawn = listing == storedListed, listing == storedWithdrawn
 	if r.ReadFlag() {
 		restored.raise.Set(u.Reporter.Heap, new(r.ReadRepublish()))
 	}

@@ -124,7 +124,7 @@ func (v *view) IsLimitLowered() bool {
 
 func (v *view) IsAboveBaseline() bool {
 	// A baseline of 0 that was not listed belongs to a counter that was charged before its limit was published.
-	hasPublishedBaseline := v.counter.baseline > 0 || v.change.wasListed && v.context.Settings.Has(feature.RaisesFromZero)
+	hasPublishedBaseline := v.counter.baseline > 0 || v.counter.isWithdrawn || v.change.wasListed && v.context.Settings.Has(feature.RaisesFromZero)
 	isLimitRaised := v.change.isRepublished && hasPublishedBaseline && v.context.Settings.Has(feature.FallingBaselines)
 	return (v.IsRaised() || isLimitRaised) && v.counter.hasBaseline && v.counter.used.Exceeds(uint128.New(v.counter.baseline))
 }

@@ -8,7 +8,7 @@ import (
 )
 
 // A counter gets the wrong baseline if it is charged while its pool does not list it.
-func TestOpenBugBaselineOfAnUnlistedCounter(t *testing.T) {
+func TestBaselineOfACounterThatIsChargedWhileUnlisted(t *testing.T) {
 	formatPool := func(counters string) string {
 		return fmt.Sprintf(`"put_pool":{"name":"p","counters":{%s},"devices":[{"name":"a","consumes":{"m":4}},{"name":"b","consumes":{"m":2}}]}`, counters)
 	}
@@ -22,13 +22,14 @@ func TestOpenBugBaselineOfAnUnlistedCounter(t *testing.T) {
 		"a first listing is lowered and partly restored, which is safe": {"", func(s *script) {
 			s.requireSafe(formatPool(`"m":7`))
 			s.requireRules(formatPool(`"m":0`), api.RuleCapacityShrunk)
-			s.requireRules(formatPool(`"m":5`), api.RuleCapacityInflated)
+			s.requireSafe(formatPool(`"m":5`))
 		}},
 		"a limit of zero is withdrawn and raised, which is capacity-inflated": {`"m":0`, func(s *script) {
-			s.requireSafe(formatPool(""), formatPool(`"m":6`))
+			s.requireSafe(formatPool(""))
+			s.requireRules(formatPool(`"m":6`), api.RuleCapacityInflated)
 		}},
 		"a snapshot has the first listing, which is safe": {"", func(s *script) {
-			s.requireRules(formatSnapshot(formatPool(`"m":6`), formatClaim("a"), formatClaim("b")), api.RuleCapacityInflated)
+			s.requireSafe(formatSnapshot(formatPool(`"m":6`), formatClaim("a"), formatClaim("b")))
 		}},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -36,7 +37,6 @@ func TestOpenBugBaselineOfAnUnlistedCounter(t *testing.T) {
 			s.requireSafe(formatPool(testCase.firstCounters))
 			s.requireRules(formatClaim("a"), api.RuleCounterOvercommit)
 			testCase.applyActions(s)
-			t.Skip("expected failure: the last action has the wrong verdict")
 		})
 	}
 }
