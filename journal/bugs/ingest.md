@@ -18,7 +18,7 @@ A cell that replays a log of an earlier commit with such a heartbeat computes a 
 
 **Remaining.** A heartbeat that arrives after the chain has passed its version is not checked. Nor are those between the lowest 4,095 and the highest.
 
-What remained is taken up in [requests-and-their-history.md](../requests-and-their-history.md).
+What remained is taken up in [requests-and-their-history.md](../requests-and-their-history.md). A single action [is now retracted](lone-stray-action-loses-a-window.md).
 
 ## A panic in a chain ended its epoch
 

@@ -24,6 +24,8 @@ type Step struct {
 	IsInputEnded bool
 	// IsSourceGone says that no snapshot will follow a lost gap, so the actions behind one are unchecked at once.
 	IsSourceGone bool
+	// RetractsLoneAction is feature.LoneStrays.
+	RetractsLoneAction bool
 }
 
 // IsGuarded reports whether an action of kind can add more to a ledger than its own size implies.

@@ -51,7 +51,8 @@ func (c *Chain) declareGapLost(step *Step) {
 		}
 		overdue = min(overdue, state.LastHeartbeat)
 		c.retractHeartbeat()
-	} else if !step.IsSourceGone && c.IsGapLost() && current.LowestWaiting <= overdue && current.LowestWaiting-max(state.Passed, state.HighestHeartbeat) > minStrayDistance {
+	} else if !step.IsSourceGone && c.IsGapLost() && current.LowestWaiting <= overdue &&
+		(current.LowestWaiting-max(state.Passed, state.HighestHeartbeat) > minStrayDistance || c.isLoneStray(step, current)) {
 		state.RetractUpTo, overdue = overdue, 0
 	}
 	if c.IsGapLost() && overdue > state.Passed {
@@ -61,6 +62,15 @@ func (c *Chain) declareGapLost(step *Step) {
 	state.HasNewArrivals = false
 	state.LastTimeout = current
 	state.TimeoutCount++
+}
+
+// isLoneStray reports whether one action is all that says that the source has passed the end of the chain. If the source has, its
+// next action or snapshot reveals the lost window. If it has not, its next action is evaluated.
+func (c *Chain) isLoneStray(step *Step, current timeoutRecord) bool {
+	state := &c.state
+	isIntact := state.End > 0 && state.Passed == state.End && !state.HasRetraction && !step.IsPaused && len(state.Assemblies) == 0
+	return step.RetractsLoneAction && isIntact && state.HighestHeartbeat == 0 &&
+		current.LowestWaiting == current.HighestAction && current.LowestWaiting != state.StaleVersion
 }
 
 // isSnapshotOverdue reports whether the waiting actions need no further timeout, because no snapshot will come. If only

@@ -177,7 +177,7 @@ func (e *epoch) addTimeout(timeout *GapTimeout) {
 func (c *Cluster) buildChainStep(e *epoch) chain.Step {
 	step := chain.Step{
 		MaxActionCount: c.options.StepActionCount, MaxBytes: c.options.StepBytes, TimedOut: e.timedOut,
-		IsInputEnded: c.isInputEnded, IsSourceGone: c.isInputEnded || c.isRetired(e),
+		IsInputEnded: c.isInputEnded, IsSourceGone: c.isInputEnded || c.isRetired(e), RetractsLoneAction: c.hasFeature(feature.LoneStrays),
 	}
 	if !c.isSuperseded(e) {
 		step.IsPaused = c.isLedgerOverLimit()

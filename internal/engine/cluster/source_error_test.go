@@ -227,31 +227,44 @@ func TestDistantActionWithoutHeartbeatsDoesNotEndChecking(t *testing.T) {
 	c.requireComplete(3)
 }
 
-// A stray action and the first one after a real loss are the same input. The cell reports a loss, and calls nothing checked.
-func TestNearStrayVersionWithoutHeartbeatsReadsAsALoss(t *testing.T) {
-	for name, next := range map[string]action.Action{"stray": newSafeAction("a", 2, 3), "real loss": newSnapshot("a", 1000, 1001)} {
+// A stray action and the first one after a real loss are the same input. The cell calls nothing checked until the source's next action decides.
+func TestNextActionDecidesWhetherALoneActionWasStray(t *testing.T) {
+	for name, test := range map[string]struct {
+		next        action.Action
+		lostWindows []api.VersionRange
+	}{
+		"stray":                   {newSafeAction("a", 2, 3), nil},
+		"real loss and snapshot":  {newSnapshot("a", 1000, 1001), []api.VersionRange{{From: 3, To: 1000}}},
+		"real loss and an action": {newSafeAction("a", 1000, 1001), []api.VersionRange{{From: 3, To: 1001}}},
+	} {
 		t.Run(name, func(t *testing.T) {
 			c := newPublishedCluster(t)
-			c.sendActions(newSafeAction("a", 999, 1000))
-			c.timeOutGap(c.getState())
-			c.timeOutGap(c.getState())
-			require.True(t, c.getState().NeedsSnapshot)
-			c.sendActions(next)
-			c.requireWindow(3, 3, api.WindowUnchecked)
-			require.Equal(t, []api.VersionRange{{From: 3, To: 1000}}, c.getState().LostWindows)
-			require.Equal(t, !next.IsSnapshot(), c.getState().NeedsSnapshot)
+			for _, sent := range []action.Action{newSafeAction("a", 999, 1000), test.next} {
+				c.requireWindow(3, 3, api.WindowUnchecked)
+				c.sendActions(sent)
+				c.timeOutGap(c.getState())
+				c.timeOutGap(c.getState())
+				c.requireVerdict(1000, api.OutcomeUnchecked)
+				require.Equal(t, !sent.IsSnapshot(), c.getState().NeedsSnapshot)
+			}
+			require.Equal(t, test.lostWindows, c.getState().LostWindows)
+			if test.lostWindows == nil {
+				c.requireVerdict(3, api.OutcomeSafe)
+			} else {
+				c.requireWindow(3, 3, api.WindowUnchecked)
+			}
 		})
 	}
 }
 
-func TestOpenBugNearStrayVersionLeavesLaterActionsUnchecked(t *testing.T) {
+func TestOpenBugNearStrayVersionsLeaveLaterActionsUnchecked(t *testing.T) {
 	c := newPublishedCluster(t)
-	c.sendActions(newSafeAction("a", 999, 1000))
+	c.sendActions(newSafeActions("a", 999, 2)...)
 	c.timeOutGap(c.getState())
 	c.timeOutGap(c.getState())
 	c.sendActions(newSafeAction("a", 2, 3))
 	c.requireVerdict(3, api.OutcomeUnchecked)
-	t.Skip("expected failure: an action that links to the chain does not retract the stray one")
+	t.Skip("expected failure: an action that links to the chain does not retract the stray ones")
 }
 
 func TestManyWaitingSnapshotsDrainInLinearMemory(t *testing.T) {
