@@ -89,6 +89,7 @@ func (m *unlistedMachine) restoreCheckpoint(t *rapid.T) {
 	require.NoError(t, err)
 	m.restored, err = ledger.Load(&checkpoint, ledgerCluster, drawLedgerOptions(t, rapid.SampledFrom(shardCounts).Draw(t, "shard_count")))
 	require.NoError(t, err)
+	m.restored.SetLimit(1 << 20)
 	requireSameJSON(t, []ledger.Output{{}}, []ledger.Output{m.restored.Configure(m.evaluation, 0)})
 }
 

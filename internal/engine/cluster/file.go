@@ -263,6 +263,7 @@ func (c *Cluster) readState(reader codec.StreamReader, stored *storedState) erro
 
 func (c *Cluster) loadLedger(encoded io.Reader) (err error) {
 	if c.ledger, err = ledger.Load(encoded, c.LedgerEpoch, c.options.Ledger); err == nil {
+		c.ledger.SetLimit(c.computeLedgerLimit(c.LedgerConfigure))
 		c.LedgerConfigure.ApplyTo(c.ledger)
 		c.compacted = c.measureLedger()
 	}

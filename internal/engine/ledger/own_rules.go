@@ -37,8 +37,8 @@ func (l *Ledger) rebuildOwnRules(output *Output) {
 	switch {
 	case !l.needsRebuild:
 		l.grantListingBudget()
-	case l.ownRules.HasStoredUnlisted():
-		l.ownRules.SetListingBudget(0) // A loaded ledger lists exactly what the stored one did.
+	case l.limitBytes > 0 && l.ownRules.HasStoredUnlisted():
+		l.ownRules.SetListingBudget(0) // Under a limit, a loaded ledger lists exactly what the stored one did.
 	}
 	reporter := &report.Reporter{Context: &l.context}
 	mergeEvents := func() { l.tracker.Merge([]*report.Reporter{reporter}, l.getHeader(), output) }
