@@ -20,6 +20,7 @@ end=320           # the second at which the load ends
 generators_per_cell=3
 load='--scale 3.3333 --rate 100000 --garbage-gib 12'
 faults=50,15,1    # the second of the first fault, the seconds between two, and the seed
+serve_flags=      # further flags of each node
 slow_cell=        # CELL@SECOND@CPUS: from that second, the leader of that cell, such as c5, runs only on those CPUs. The cell has no other fault.
 
 while [[ ${1:-} == --* ]]; do
@@ -75,7 +76,8 @@ start_node() {
     peers+=,n$((member + 1))=${address%:*}:$((${address##*:} + 1))
   done
   local port=${addresses[index]##*:}
-  "$binaries/plimsoll" serve --name n$((index % 3 + 1)) --data-dir "$data/$index" --listen "0.0.0.0:$port" --peer-listen 0.0.0.0:$((port + 1)) \
+  # shellcheck disable=SC2086 # serve_flags is a list of flags.
+  "$binaries/plimsoll" serve $serve_flags --name n$((index % 3 + 1)) --data-dir "$data/$index" --listen "0.0.0.0:$port" --peer-listen 0.0.0.0:$((port + 1)) \
     --peers "${peers#,}" --cell-map "$output/cells-$index.yaml" --cell c$((index / 3 + 1)) --tokens "$credentials/tokens.yaml" \
     --tls-cert "$credentials/n$((index % 3 + 1)).crt" --tls-key "$credentials/n$((index % 3 + 1)).key" --tls-ca "$credentials/ca.crt" >> "$output/node-$index.log" 2>&1 &
   node_pid=$!
@@ -88,11 +90,22 @@ limit_cpus_of_leader() {
   taskset --all-tasks --cpu-list --pid "$slow_cpus" "$node_pid" > /dev/null
 }
 
+# record_machine prints, for each second of the load, the cores that were busy, that waited for a disk, and that the host withheld.
+record_machine() {
+  while ((EPOCHSECONDS <= start + end)); do
+    echo "$((EPOCHSECONDS - start)) $(head -1 /proc/stat)"
+    sleep 1
+  done | awk '{ busy = $3 + $4 + $5 + $8 + $9; total = busy + $6 + $7 + $10 }
+    NR > 1 { scale = '"$(nproc --all)"' / (total - last[0]); printf "%d %.2f %.2f %.2f\n", $1, (busy - last[1]) * scale, ($7 - last[2]) * scale, ($10 - last[3]) * scale; fflush() }
+    { last[0] = total; last[1] = busy; last[2] = $7; last[3] = $10 }'
+}
+
 # run_node ends, with its node, on SIGTERM. A killed node is down for 5 s, and a paused one for 3 s.
 run_node() {
   local second index kind
   write_cell_map $(($1 / 3)) > "$output/cells-$1.yaml"
   trap 'kill -KILL $node_pid' EXIT
+  record_machine > "$output/machine-$1" &
   start_node "$1"
   (($1 > 0)) || until "$binaries/plimsoll" cells init --server "$(list_servers 0)" "${client_flags[@]}"; do sleep 0.5; done
   [[ c$(($1 / 3 + 1)) != "$slow_cell_name" ]] || limit_cpus_of_leader "$1" &

@@ -43,6 +43,7 @@ Each top-level file records one design decision: the problem, every attempt with
 - [Limits across clusters](fleet-limits.md)
 - [One page for a release in many clusters](groups-across-clusters.md)
 - [Growing a fleet to 6,000 clusters](growing-a-fleet.md)
+- [Node faults in cells at full load](faults-at-full-load.md)
 - [Past holders and usage](history.md)
 - [An index of the archive, and reports](archive-index.md)
 - [A hot standby, and changes of the mapping without a lost window](hot-standby.md)

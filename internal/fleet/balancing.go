@@ -17,6 +17,10 @@ const (
 	balanceInterval = 5 * time.Second
 	// overloadCount consecutive measurements make an overload. Fewer can follow from a change of the leader.
 	overloadCount = 2
+	// A node that is catching up takes every core that it gets. It counts only after catchUpCount consecutive measurements.
+	catchUpCount = int(2 * time.Minute / balanceInterval)
+	// obstacleLogInterval separates the warnings about one cell from which nothing moves.
+	obstacleLogInterval = time.Minute
 	// settleDuration lets the utilizations and the input rates lose the effects of a move.
 	settleDuration = (rateWindowCount + 1) * rateWindow
 	// clusterCooldown is the least time between two automatic moves of one cluster, or attempts at them.
@@ -27,8 +31,11 @@ const (
 type balancingState struct {
 	// overloadCounts has the number of consecutive measurements in which each cell was overloaded.
 	overloadCounts map[string]int
-	attemptTimes   map[string]time.Time
-	nextRoundTime  time.Time
+	// catchUpCounts has the same for a node of each cell that was catching up.
+	catchUpCounts map[string]int
+	attemptTimes  map[string]time.Time
+	warningTimes  map[string]time.Time
+	nextRoundTime time.Time
 }
 
 // SetBalancing switches the automatic moves on or off. Another cell passes the change to the directory.
@@ -52,7 +59,11 @@ func (m *Mover) SetBalancing(ctx context.Context, balancing api.Balancing, expec
 func measurePressure(status *api.Status, load *placement.Load) {
 	for _, member := range status.Members {
 		// A follower's utilization limits the cell too, as soon as it is needed for a majority.
-		load.Utilization = max(load.Utilization, member.Utilization)
+		if member.Phase.IsCaughtUp() {
+			load.Utilization = max(load.Utilization, member.Utilization)
+		} else {
+			load.CatchUpUtilization = max(load.CatchUpUtilization, member.Utilization)
+		}
 		load.IsUpgrading = load.IsUpgrading || member.Reachable && member.FeatureVersion != status.FeatureVersion
 	}
 	for index := range status.Clusters {
@@ -66,24 +77,19 @@ func measurePressure(status *api.Status, load *placement.Load) {
 // that. Calls must not overlap.
 func (m *Mover) Balance(ctx context.Context) error {
 	state, now := &m.balancing, m.options.GetTime()
-	previousCounts := state.overloadCounts
-	state.overloadCounts = map[string]int{}
 	if !m.isDirectory() || !m.getState().Balancing || now.Before(state.nextRoundTime) {
+		state.overloadCounts = nil
 		return nil
 	}
 	loads := m.cells.ListLoads(ctx)
-	if !m.isFleetSettled(loads) {
+	overloaded := state.recordLoads(loads)
+	if len(overloaded) == 0 {
 		return nil
 	}
-	var overloaded []string
-	for cell, load := range loads {
-		if load.IsOverloaded() {
-			if state.overloadCounts[cell] = previousCounts[cell] + 1; state.overloadCounts[cell] >= overloadCount {
-				overloaded = append(overloaded, cell)
-			}
+	if err := m.checkFleetSettled(loads); err != nil {
+		for _, cell := range overloaded {
+			m.logObstacle(cell, loads[cell], err.Error())
 		}
-	}
-	if len(overloaded) == 0 {
 		return nil
 	}
 	if err := m.checkDirectory(ctx); err != nil {
@@ -91,7 +97,12 @@ func (m *Mover) Balance(ctx context.Context) error {
 	}
 	maps.DeleteFunc(state.attemptTimes, func(_ string, attemptTime time.Time) bool { return now.Sub(attemptTime) >= clusterCooldown })
 	planned := m.getState()
-	moves := m.newBalancer(planned.index, loads).PlanRelief(overloaded, func(name string) bool { return state.attemptTimes[name].IsZero() })
+	moves, obstacles := m.newBalancer(planned.index, loads).PlanRelief(overloaded, func(name string) bool { return state.attemptTimes[name].IsZero() })
+	for _, cell := range overloaded {
+		if obstacle := obstacles[cell]; obstacle != "" {
+			m.logObstacle(cell, loads[cell], obstacle)
+		}
+	}
 	if len(moves) == 0 {
 		return nil
 	}
@@ -99,15 +110,63 @@ func (m *Mover) Balance(ctx context.Context) error {
 	return m.runReliefMoves(ctx, planned, moves)
 }
 
-// isFleetSettled reports whether every cell has answered, and none is being upgraded, restored or drained, or takes part in a move.
-func (m *Mover) isFleetSettled(loads map[string]Load) bool {
+// recordLoads counts one measurement, and returns the cells that have been overloaded for long enough, sorted. It adds a lasting
+// catch-up to the utilization in loads.
+func (s *balancingState) recordLoads(loads map[string]Load) (overloaded []string) {
+	overloadCounts, catchUpCounts := map[string]int{}, map[string]int{}
+	for _, cell := range slices.Sorted(maps.Keys(loads)) {
+		load := loads[cell]
+		if load.CatchUpUtilization > 0 {
+			catchUpCounts[cell] = s.catchUpCounts[cell] + 1
+		}
+		if catchUpCounts[cell] >= catchUpCount {
+			load.Utilization = max(load.Utilization, load.CatchUpUtilization)
+			loads[cell] = load
+		}
+		if load.IsOverloaded() {
+			overloadCounts[cell] = s.overloadCounts[cell] + 1
+		}
+		if overloadCounts[cell] >= overloadCount {
+			overloaded = append(overloaded, cell)
+		}
+	}
+	s.overloadCounts, s.catchUpCounts = overloadCounts, catchUpCounts
+	return overloaded
+}
+
+// logObstacle tells the operator why no cluster leaves the overloaded cell.
+func (m *Mover) logObstacle(cell string, load Load, obstacle string) {
+	state, now := &m.balancing, m.options.GetTime()
+	if now.Sub(state.warningTimes[cell]) < obstacleLogInterval {
+		return
+	}
+	if state.warningTimes == nil {
+		state.warningTimes = map[string]time.Time{}
+	}
+	state.warningTimes[cell] = now
+	m.options.Logger.Warn("no cluster can leave an overloaded cell", "cell", cell, "utilization", load.Utilization,
+		"lagging_clusters", load.LaggingCount, "reason", obstacle)
+}
+
+// checkFleetSettled fails unless every cell has answered, and none is being upgraded, restored or drained, or takes part in a move.
+func (m *Mover) checkFleetSettled(loads map[string]Load) error {
 	version := m.node.GetFeatureVersion()
-	return version.Has(feature.AutomaticBalancing) && !slices.ContainsFunc(m.getState().Cells, func(cell api.Cell) bool {
-		load, hasAnswered := loads[cell.Name]
-		isSettled := hasAnswered && cell.State == api.CellActive && load.FeatureVersion == version && !load.IsUpgrading && !load.IsRestoring &&
-			len(load.InboundBytes) == 0
-		return cell.State != api.CellRemoved && !isSettled
-	})
+	for _, cell := range m.getState().Cells {
+		switch load, hasAnswered := loads[cell.Name]; {
+		case cell.State == api.CellRemoved:
+		case !hasAnswered:
+			return fmt.Errorf("cell %s has not reported its load", cell.Name)
+		case cell.State != api.CellActive:
+			return fmt.Errorf("cell %s is %s", cell.Name, cell.State)
+		case !version.Has(feature.AutomaticBalancing) || load.FeatureVersion != version || load.IsUpgrading:
+			return fmt.Errorf("the upgrade of cell %s or of the directory's cell is incomplete", cell.Name)
+		case load.IsRestoring:
+			return fmt.Errorf("cell %s is being restored", cell.Name)
+		case len(load.InboundBytes) > 0:
+			return fmt.Errorf("a cluster is moving to cell %s", cell.Name)
+		}
+	}
+	return nil
 }
 
 // runReliefMoves makes one move at a time, because concurrent ones lengthen each other's pause in a cell that lacks cores.

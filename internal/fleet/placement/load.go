@@ -17,8 +17,9 @@ type Load struct {
 	// InputRates has the weight of input per second, for the clusters that have been in the cell long enough.
 	InputRates map[string]int64 `json:"input_rates,omitempty"`
 	CoreCount  int              `json:"core_count"`
-	// Utilization is the highest api.Member.Utilization of the cell.
-	Utilization float64 `json:"utilization,omitempty"`
+	// Utilization is the highest api.Member.Utilization of the nodes that have caught up, and CatchUpUtilization that of the others.
+	Utilization        float64 `json:"utilization,omitempty"`
+	CatchUpUtilization float64 `json:"catch_up_utilization,omitempty"`
 	// LaggingCount counts the clusters that the cell does not check as fast as their actions arrive.
 	LaggingCount int `json:"lagging_count,omitempty"`
 	// IsUpgrading reports that a reachable node has another feature version than the active one.

@@ -2,7 +2,9 @@ package placement
 
 import (
 	"cmp"
+	"fmt"
 	"slices"
+	"strings"
 
 	"github.com/to-harbor/plimsoll/api"
 )
@@ -12,10 +14,14 @@ import (
 const (
 	highUtilization = 0.75
 	lowUtilization  = 0.6
+	// minUtilizationGap is that distance in a busy fleet: a target may exceed lowUtilization if it stays this far below its source.
+	minUtilizationGap = 0.1
 	// minLaggingUtilization tells a lack of cores from other causes of lag, which a move would not cure.
 	minLaggingUtilization = 0.4
 	// laggingClusterDivisor makes a tenth of a cell's clusters a sign of its overload. Fewer may have a backlog of their own.
 	laggingClusterDivisor = 10
+	// targetLaggingDivisor lets a hundredth of a target's clusters lag. A large cell nearly always has some that do.
+	targetLaggingDivisor = 100
 	// minMeasuredUtilization is the utilization from which a cell's input, and not its idle cost, explains most of it.
 	minMeasuredUtilization = 0.25
 	// maxReliefMoveCount bounds the moves that rest on one measurement.
@@ -39,6 +45,8 @@ type reliefCell struct {
 	utilization float64
 	// cost is the measured utilization for each unit of resources.inputRate.
 	cost float64
+	// hasReceived keeps an overloaded cell that relieves a busier one from shedding clusters in the same plan.
+	hasReceived bool
 }
 
 // predictUtilization returns that of c with cluster, which leaves source. A cell that is nearly idle has no usable cost of its
@@ -52,21 +60,28 @@ func (c *reliefCell) predictUtilization(cluster resources, source *reliefCell) f
 }
 
 // PlanRelief returns the moves that bring the cells named overloaded down to lowUtilization, as far as other cells stay below
-// that. It moves only unpinned clusters whose input is measured, whose pause is short, and for which isMovable holds. No cell
-// with a lagging cluster gets any. It changes the balancer's loads to those after the moves.
-func (b *Balancer) PlanRelief(overloaded []string, isMovable func(cluster string) bool) (moves []api.PlannedMove) {
+// that or well below the source. It moves only unpinned clusters whose input is measured, whose pause is short, and for which
+// isMovable holds. It changes the balancer's loads to those after the moves. obstacles says, by cell, why no cluster leaves it.
+func (b *Balancer) PlanRelief(overloaded []string, isMovable func(cluster string) bool) (moves []api.PlannedMove, obstacles map[string]string) {
 	var sources, targets []*reliefCell
 	for _, usage := range b.listCells(func(cell api.Cell) bool { return cell.State == api.CellActive }) {
 		pressure := usage.reported.getPressure()
-		cell := &reliefCell{usage, pressure, pressure / max(usage.total.inputRate, 1)}
+		cell := &reliefCell{cellUsage: usage, utilization: pressure, cost: pressure / max(usage.total.inputRate, 1)}
 		if slices.Contains(overloaded, cell.Name) {
 			sources = append(sources, cell)
-		} else if cell.TakesUnpinnedClusters() && cell.reported.LaggingCount == 0 {
+		}
+		if cell.TakesUnpinnedClusters() {
 			targets = append(targets, cell)
 		}
 	}
 	slices.SortStableFunc(sources, func(a, b *reliefCell) int { return cmp.Compare(b.utilization, a.utilization) })
+	obstacles = map[string]string{}
 	for _, source := range sources {
+		if source.hasReceived {
+			continue
+		}
+		targets = slices.DeleteFunc(targets, func(target *reliefCell) bool { return target == source })
+		previousCount, obstacle := len(moves), "each of its clusters is pinned, too large, idle or not measured yet, or has moved recently"
 		for _, name := range b.listRelieving(source.cellUsage) {
 			if source.utilization <= lowUtilization || len(moves) == maxReliefMoveCount {
 				break
@@ -74,16 +89,23 @@ func (b *Balancer) PlanRelief(overloaded []string, isMovable func(cluster string
 			if !isMovable(name) {
 				continue
 			}
-			if target := b.selectReliefTarget(name, source, targets); target != nil {
+			var target *reliefCell
+			if target, obstacle = b.selectReliefTarget(name, source, targets); target != nil {
 				cluster := source.clusters[name]
-				target.utilization = target.predictUtilization(cluster, source)
+				target.utilization, target.hasReceived = target.predictUtilization(cluster, source), true
 				source.utilization -= source.cost * cluster.inputRate
 				source.moveCluster(name, target.cellUsage)
 				moves = append(moves, api.PlannedMove{Cluster: name, From: source.Name, To: target.Name, Reason: "load", MemoryBytes: int64(cluster.memoryBytes)})
 			}
 		}
+		if len(moves) == maxReliefMoveCount {
+			break
+		}
+		if len(moves) == previousCount {
+			obstacles[source.Name] = obstacle
+		}
 	}
-	return moves
+	return moves, obstacles
 }
 
 // listRelieving returns the clusters that may leave cell by themselves, the busiest first.
@@ -96,15 +118,35 @@ func (b *Balancer) listRelieving(cell *cellUsage) []string {
 	return names
 }
 
-// selectReliefTarget returns the eligible one of targets that has the lowest utilization with the cluster name, or nil if that
-// would exceed lowUtilization.
-func (b *Balancer) selectReliefTarget(name string, source *reliefCell, targets []*reliefCell) (selected *reliefCell) {
-	lowest := lowUtilization
+// selectReliefTarget returns the acceptable one of targets that has the lowest utilization with the cluster name, or else nil
+// and the reasons.
+func (b *Balancer) selectReliefTarget(name string, source *reliefCell, targets []*reliefCell) (selected *reliefCell, obstacle string) {
+	cluster := source.clusters[name]
+	limit := max(lowUtilization, source.utilization-source.cost*cluster.inputRate-minUtilizationGap)
+	var refusals []string
 	for _, target := range targets {
-		utilization := target.predictUtilization(source.clusters[name], source)
-		if utilization < lowest && CheckEligibility(b.describeCluster(name, source.cellUsage), target.Cell, target.reported) == nil {
-			selected, lowest = target, utilization
+		utilization := target.predictUtilization(cluster, source)
+		if err := target.checkCapacity(utilization, limit); err != nil {
+			refusals = append(refusals, err.Error())
+		} else if err := CheckEligibility(b.describeCluster(name, source.cellUsage), target.Cell, target.reported); err != nil {
+			refusals = append(refusals, err.Error())
+		} else if selected == nil || utilization < selected.predictUtilization(cluster, source) {
+			selected = target
 		}
 	}
-	return selected
+	return selected, cmp.Or(strings.Join(refusals, "; "), "no less busy cell takes unpinned clusters")
+}
+
+// checkCapacity fails unless c, whose utilization with a further cluster is predicted, can take that cluster.
+func (c *reliefCell) checkCapacity(predicted, limit float64) error {
+	switch {
+	case c.reported.LaggingCount > len(c.clusters)/targetLaggingDivisor:
+		return fmt.Errorf("%d clusters of cell %s lag", c.reported.LaggingCount, c.Name)
+	case c.reported.CatchUpUtilization > 0:
+		return fmt.Errorf("a node of cell %s is catching up", c.Name)
+	case predicted >= limit:
+		return fmt.Errorf("cell %s would have a utilization of %.0f%%, expected under %.0f%%", c.Name, 100*predicted, 100*limit)
+	default:
+		return nil
+	}
 }

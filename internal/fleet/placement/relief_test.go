@@ -36,6 +36,9 @@ func TestReliefSelectsClustersAndTargets(t *testing.T) {
 		"an unmeasured cluster":  {func(_ *api.CellMap, source, _ *Load) { delete(source.InputRates, "a1") }, []string{"a2", "a3", "a4", "a5"}},
 		"a target that fills":    {func(_ *api.CellMap, _, target *Load) { target.Utilization = 0.48 }, []string{"a1", "a2"}},
 		"a lagging target":       {func(_ *api.CellMap, _, target *Load) { target.LaggingCount = 1 }, nil},
+		"a busy target":          {func(_ *api.CellMap, _, target *Load) { target.Utilization = 0.65 }, []string{"a1"}},
+		"a nearly equal target":  {func(_ *api.CellMap, _, target *Load) { target.Utilization = 0.72 }, nil},
+		"a catch-up at a target": {func(_ *api.CellMap, _, target *Load) { target.CatchUpUtilization = 0.9 }, nil},
 		"a dedicated target":     {func(cellMap *api.CellMap, _, _ *Load) { cellMap.Cells[1].Shared = false }, nil},
 		"an ineligible target":   {func(_ *api.CellMap, _, target *Load) { target.MissingSecret = "a secret is missing" }, nil},
 		"a small target at rest": {func(_ *api.CellMap, _, target *Load) { target.Utilization, target.CoreCount = 0.1, 2 }, []string{"a1"}},
@@ -46,12 +49,41 @@ func TestReliefSelectsClustersAndTargets(t *testing.T) {
 			testCase.edit(&cellMap, &source, &target)
 			balancer := NewBalancer(cellmap.NewIndex(cellMap), map[string]Load{"source": source, "target": target}, true)
 			var actual []string
-			for _, move := range balancer.PlanRelief([]string{"source"}, func(name string) bool { return name != "a0" }) {
+			moves, obstacles := balancer.PlanRelief([]string{"source"}, func(name string) bool { return name != "a0" })
+			require.Equal(t, len(moves) == 0, obstacles["source"] != "")
+			for _, move := range moves {
 				actual = append(actual, move.Cluster)
 			}
 			require.Equal(t, testCase.expected, actual)
 		})
 	}
+}
+
+func TestSlowCellOfABusyFleetIsRelieved(t *testing.T) {
+	planRelief := func(slowUtilization float64) ([]api.PlannedMove, map[string]string) {
+		var cellMap api.CellMap
+		loads := map[string]Load{}
+		for cellIndex := range 10 {
+			cell := fmt.Sprint("c", cellIndex)
+			cellMap.Cells = append(cellMap.Cells, api.Cell{Name: cell, Shared: true})
+			load := Load{CoreCount: 8, Utilization: 0.7, LaggingCount: 2, LedgerBytes: map[string]int64{}, InputRates: map[string]int64{}}
+			if cellIndex == 0 {
+				load.Utilization = slowUtilization
+			}
+			for index := range 600 {
+				load.LedgerBytes[fmt.Sprint(cell, "-", index)], load.InputRates[fmt.Sprint(cell, "-", index)] = 1<<20, 1<<20
+			}
+			loads[cell] = load
+		}
+		return NewBalancer(cellmap.NewIndex(cellMap), loads, true).PlanRelief([]string{"c0"}, acceptAll)
+	}
+	moves, obstacles := planRelief(1)
+	require.InDelta(t, 110, len(moves), 2, "the slow cell ends at 82%, and the others at 71%")
+	require.Empty(t, obstacles)
+
+	moves, obstacles = planRelief(0.78)
+	require.Empty(t, moves)
+	require.Contains(t, obstacles["c0"], "cell c1 would have a utilization of 70%, expected under 68%")
 }
 
 func TestLagIsAnOverloadOnlyInManyClustersOfABusyCell(t *testing.T) {
@@ -67,7 +99,7 @@ func TestLagIsAnOverloadOnlyInManyClustersOfABusyCell(t *testing.T) {
 }
 
 // The model's cells differ in speed, and have an idle cost and a noise that the balancer does not know of.
-func TestRepeatedReliefNeverOverloadsATarget(t *testing.T) {
+func TestRepeatedReliefEndsAndLeavesEachTargetBelowItsSource(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		var cellMap api.CellMap
 		rates, costs := map[string]map[string]int64{}, map[string]float64{}
@@ -79,7 +111,7 @@ func TestRepeatedReliefNeverOverloadsATarget(t *testing.T) {
 				rates[cell][fmt.Sprint(cell, "-", index)] = rate
 			}
 		}
-		isTarget := map[string]bool{}
+		var moves []api.PlannedMove
 		for round := 0; ; round++ {
 			require.Less(t, round, 20, "the moves do not end")
 			loads, overloaded := map[string]Load{}, []string{}
@@ -89,16 +121,20 @@ func TestRepeatedReliefNeverOverloadsATarget(t *testing.T) {
 					load.LedgerBytes[name], load.Utilization = 1<<20, min(1, load.Utilization+costs[cell]*float64(rate))
 				}
 				if loads[cell] = load; load.IsOverloaded() {
-					require.False(t, isTarget[cell], "cell %s is at %.2f", cell, load.Utilization)
 					overloaded = append(overloaded, cell)
 				}
 			}
-			moves := NewBalancer(cellmap.NewIndex(cellMap), loads, true).PlanRelief(overloaded, acceptAll)
+			for _, move := range moves {
+				if target := loads[move.To]; target.IsOverloaded() {
+					require.Less(t, target.Utilization, loads[move.From].Utilization, "after the move of %s to %s", move.Cluster, move.To)
+				}
+			}
+			moves, _ = NewBalancer(cellmap.NewIndex(cellMap), loads, true).PlanRelief(overloaded, acceptAll)
 			if len(moves) == 0 {
 				return
 			}
 			for _, move := range moves {
-				isTarget[move.To], rates[move.To][move.Cluster] = true, rates[move.From][move.Cluster]
+				rates[move.To][move.Cluster] = rates[move.From][move.Cluster]
 				delete(rates[move.From], move.Cluster)
 			}
 		}

@@ -1,0 +1,6 @@
+# Node faults in cells at full load
+
+With [ten cells at 3M actions/s](growing-a-fleet.md#ten-cells-with-automatic-balancing), the two cells that had two faults each had a p99 of 7.0 and 8.5 s.
+
+**The question for several machines:** does one such cell, with 600 clusters and 300,000 actions/s, show the same when a node fails every 45 s, and what do its nodes do meanwhile?
+A small cell on one machine does not: its checkpoint has 13 MB, and its p99 is 41 ms. A cell at full size needs 24 cores and its generators 12.
