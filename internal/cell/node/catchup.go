@@ -32,6 +32,8 @@ type catchUp struct {
 	lastFailedPeer string
 	// isDownloadOptional says that the last download only saves time, since the local logs could be replayed instead.
 	isDownloadOptional bool
+	// loggedActionCount estimates the cell's actions up to the end of the local logs, as they were when the process started.
+	loggedActionCount int64
 	// logHoldEndsAt is 0 except from the first download of a catch-up until its end.
 	logHoldEndsAt time.Duration
 }
@@ -79,7 +81,39 @@ func (l *loader) selectSource() (source string, sourceReport report) {
 	return source, sourceReport
 }
 
-// isDownloadFaster reports whether a peer's checkpoint is so far ahead that copying it beats replaying the logs.
+// logPosition is a checkpoint's volume, and the index of each group up to which that measures the logs.
+type logPosition struct {
+	volume  checkpoint.Volume
+	indexes []uint64
+}
+
+// readLogPosition returns the zero value if source is nil or unusable. The loader reports why.
+func (e *environment) readLogPosition(source *checkpoint.Checkpoint) logPosition {
+	if source == nil || source.IsLegacy() {
+		return logPosition{}
+	}
+	saved, err := e.readSavedState(source)
+	if err != nil {
+		return logPosition{}
+	}
+	position := logPosition{source.Volume, []uint64{saved.Control.Index}}
+	for _, state := range saved.Logs {
+		position.indexes = append(position.indexes, state.Index)
+	}
+	return position
+}
+
+// estimateLoggedActions takes the actions after position to be as large as those before it.
+func (l *loader) estimateLoggedActions(position logPosition) int64 {
+	logBytes := position.volume.LogBytes
+	for group, index := range position.indexes {
+		logBytes += l.log.CountBytesAfter(group, index)
+	}
+	return int64(float64(position.volume.ActionCount) * float64(logBytes) / float64(max(position.volume.LogBytes, 1)))
+}
+
+// isDownloadFaster reports whether a peer's checkpoint is so far ahead that copying it beats replaying the logs. What the local
+// logs had at the start is no lag: any restart replays that much, at no cost to the peers (journal/faults-at-full-load.md).
 func (l *loader) isDownloadFaster() bool {
 	var localActions int64
 	if l.pipeline != nil {
@@ -90,7 +124,7 @@ func (l *loader) isDownloadFaster() bool {
 	_, peer := l.selectSource()
 	replayedDuringDownload := peer.Checkpoint.Bytes * replayActionsPerSecond / l.options.CatchUpBytesPerSecond
 	// A peer's files stay behind its input while this node is the one that must confirm their steps.
-	return peer.Checkpoint.ActionCount-localActions > l.options.MaxReplayActions+replayedDuringDownload &&
+	return peer.Checkpoint.ActionCount-max(localActions, l.loggedActionCount) > l.options.MaxReplayActions+replayedDuringDownload &&
 		peer.Checkpoint.StepCount > l.countLocalSteps()
 }
 

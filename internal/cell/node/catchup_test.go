@@ -128,6 +128,20 @@ func TestLagDecidesBetweenReplayAndDownload(t *testing.T) {
 	}
 }
 
+// The node's own log has nearly all that its checkpoint lacks.
+func TestShortAbsenceCostsNoDownloadHoweverOldTheCheckpointIs(t *testing.T) {
+	c := startCell(t, 3, func(options *Options) { options.CheckpointInterval, options.MaxReplayActions = time.Second, 400 })
+	c.appendActions("n1", 10*time.Second)
+	c.nodes["n3"].options.CheckpointInterval = time.Hour
+	c.appendActions("n1", 20*time.Second)
+	c.killNode("n3")
+	c.appendActions("n1", time.Second)
+	c.startNodes("n3")
+	c.Schedule(time.Second, c.pauseCluster(testCluster, "n3")) // In virtual time, replay is otherwise instant.
+	c.requireEqualEvaluation()
+	require.Zero(t, c.countDownloads("n3"))
+}
+
 func TestDamagedCheckpointIsRepairedFromAPeer(t *testing.T) {
 	c := startCell(t, 3, truncateEagerly)
 	c.appendActions("n1", 3*time.Second)

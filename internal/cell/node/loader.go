@@ -35,6 +35,8 @@ type loader struct {
 	onChange        func()
 	getCellTime     func() time.Time
 	startedAt       time.Duration
+	// startPosition is that of the newest checkpoint at startedAt.
+	startPosition logPosition
 
 	storage   *storage
 	migration *migrate.Migration
@@ -64,7 +66,7 @@ func (n *Node) assembleStorage() {
 	n.loader = loader{
 		environment: n.environment, peers: &n.peers, checkpointer: &n.checkpointer, probe: migrate.Probe{Log: n.log},
 		pipelineOptions: n.buildPipelineOptions(), onChange: n.handlePipelineChange, getCellTime: n.clock.getTime,
-		reconciliation: &n.reconciliation,
+		reconciliation: &n.reconciliation, startPosition: n.readLogPosition(n.checkpoints.Newest()),
 		// Three cores decode as fast as the default rate copies.
 		preloader: preloader{preloadWorker: n.Loop.NewWorker("preload", max(n.options.CoreCount/2, 1))},
 		repair:    repair{checkWorker: n.Loop.NewWorker("store-check", 1)},
@@ -73,6 +75,7 @@ func (n *Node) assembleStorage() {
 }
 
 func (n *Node) startStorage() {
+	n.loader.loggedActionCount = n.loader.estimateLoggedActions(n.loader.startPosition)
 	n.loader.startedAt = n.Clock.Elapsed()
 	n.loader.transfer = checkpoint.NewTransfer(n.Platform, n.checkpoints, checkpoint.TransferOptions{
 		BytesPerSecond:    n.options.CatchUpBytesPerSecond,

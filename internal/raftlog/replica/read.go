@@ -14,6 +14,15 @@ type Entry = wal.Entry
 // GetCommitIndex returns the highest index that Read accepts.
 func (s *Set) GetCommitIndex(group int) uint64 { return s.groups[group].commitIndex }
 
+// CountBytesAfter returns the size of the local entries of group that follow index, committed or not.
+func (s *Set) CountBytesAfter(group int, index uint64) (byteCount int64) {
+	for index = max(index, s.log.GetBase(group).Index); index < s.log.GetLastIndex(group); index++ {
+		_, size := s.log.Peek(group, index+1)
+		byteCount += int64(size)
+	}
+	return byteCount
+}
+
 // Read passes done the committed entries from first to last inclusive: at least one, and more up to maxBytes.
 // After ErrCompacted the caller needs a newer checkpoint. After any other error it may try again.
 func (s *Set) Read(group int, first, last uint64, maxBytes int64, done func([]Entry, error)) {
