@@ -15,6 +15,12 @@ const (
 	defaultMaxQueuedBytes = 16 << 20
 	// A runner that holds 1/largeQueueDivisor of a full dispatcher's bytes is detached at once.
 	largeQueueDivisor = 16
+	// A dispatcher that is minReplayBytes behind its log, which admission never allows, replays. Its queues are then always
+	// full, and each detached runner would read that whole log again. So it detaches only a runner that holds
+	// 1/replayQueueDivisor of its bytes, or after replayStallTicks without a read (journal/faults-at-full-load.md).
+	minReplayBytes     = 16 << 20
+	replayQueueDivisor = 2
+	replayStallTicks   = 10
 )
 
 // LogState is what an action log holds besides the input of its clusters, after the entry at Index.
@@ -44,14 +50,21 @@ type dispatcher struct {
 	runners []*runner
 	// queuedBytes is the sum over the runners.
 	queuedBytes int64
-	// wasFullAtTick is cleared by each read.
-	wasFullAtTick bool
+	// recentBytes and recentCount measure the entries that were read since readIndex was last the commit index.
+	recentBytes, recentCount int64
+	// fullTickCount counts the consecutive ticks at which the dispatcher was full. Each read clears it.
+	fullTickCount int
 	// touched and partIndexes are reused by each read. Only splitEntries uses the second.
 	touched     []*runner
 	partIndexes map[string]int
 }
 
 func (d *dispatcher) isFull() bool { return d.queuedBytes >= d.pipeline.options.MaxQueuedBytes }
+
+func (d *dispatcher) isReplaying() bool {
+	unreadCount := int64(d.pipeline.options.Log.GetCommitIndex(d.group)) - int64(d.readIndex)
+	return unreadCount*(d.recentBytes/max(d.recentCount, 1)) >= minReplayBytes
+}
 
 // readLog starts a read if the log has more entries. If the queues are full it detaches the slowest runner, unless the
 // input is spread over so many that the node as a whole is behind.
@@ -61,26 +74,31 @@ func (d *dispatcher) readLog() {
 	if d.isReading || d.readIndex >= commitIndex || p.isStopped.Load() {
 		return
 	}
-	if d.isFull() {
+	if d.isFull() && d.isReplaying() {
+		d.detachLargestQueue(p.options.MaxQueuedBytes / replayQueueDivisor)
+	} else if d.isFull() {
 		d.detachLargestQueue(p.options.MaxQueuedBytes / largeQueueDivisor)
 	}
 	if d.isFull() {
 		return
 	}
 	d.isReading = true
-	d.wasFullAtTick = false
+	d.fullTickCount = 0
 	p.options.Log.Read(d.group, d.readIndex+1, commitIndex, readBytes, d.handleEntries)
 }
 
 func (d *dispatcher) runTick() {
-	if d.wasFullAtTick {
+	if d.fullTickCount >= replayStallTicks || d.fullTickCount > 0 && !d.isReplaying() {
 		// Each runner that is detached frees at least a byte, and a full dispatcher has some.
 		for d.isFull() {
 			d.detachLargestQueue(1)
 		}
 		d.readLog()
 	}
-	d.wasFullAtTick = d.isFull()
+	d.fullTickCount++
+	if !d.isFull() {
+		d.fullTickCount = 0
+	}
 }
 
 // detachLargestQueue detaches the runner with the most waiting bytes, if it has at least minBytes.
@@ -121,6 +139,11 @@ func (d *dispatcher) dispatchEntries(entries []splitEntry, readErr error) {
 	var err error
 	for index := 0; err == nil && index < len(entries); index++ {
 		err = d.dispatchEntry(&entries[index], now)
+		d.recentBytes += int64(entries[index].byteCount)
+		d.recentCount++
+	}
+	if d.readIndex >= p.options.Log.GetCommitIndex(d.group) {
+		d.recentBytes, d.recentCount = 0, 0
 	}
 	if err := cmp.Or(err, readErr); err != nil {
 		p.fail(fmt.Errorf("read entry %d of action log %d: %w", d.readIndex+1, d.group, err))
