@@ -21,6 +21,8 @@ const (
 	catchUpCount = int(2 * time.Minute / balanceInterval)
 	// obstacleLogInterval separates the warnings about one cell from which nothing moves.
 	obstacleLogInterval = time.Minute
+	// maxRoundDuration ends the moves of one plan, since another cell may have become overloaded meanwhile.
+	maxRoundDuration = time.Minute
 	// settleDuration lets the utilizations and the input rates lose the effects of a move.
 	settleDuration = (rateWindowCount + 1) * rateWindow
 	// clusterCooldown is the least time between two automatic moves of one cluster, or attempts at them.
@@ -63,6 +65,7 @@ func measurePressure(status *api.Status, load *placement.Load) {
 			load.Utilization = max(load.Utilization, member.Utilization)
 		} else {
 			load.CatchUpUtilization = max(load.CatchUpUtilization, member.Utilization)
+			load.UnreadyNodeCount++
 		}
 		load.IsUpgrading = load.IsUpgrading || member.Reachable && member.FeatureVersion != status.FeatureVersion
 	}
@@ -107,7 +110,7 @@ func (m *Mover) Balance(ctx context.Context) error {
 		return nil
 	}
 	defer func() { state.nextRoundTime = m.options.GetTime().Add(settleDuration) }()
-	return m.runReliefMoves(ctx, planned, moves)
+	return m.runReliefMoves(ctx, planned, loads, moves)
 }
 
 // recordLoads counts one measurement, and returns the cells that have been overloaded for long enough, sorted. It adds a lasting
@@ -170,13 +173,24 @@ func (m *Mover) checkFleetSettled(loads map[string]Load) error {
 }
 
 // runReliefMoves makes one move at a time, because concurrent ones lengthen each other's pause in a cell that lacks cores.
-func (m *Mover) runReliefMoves(ctx context.Context, planned *snapshot, moves []api.PlannedMove) error {
+// That can take minutes, so it measures again after each balanceInterval, and skips the moves that have lost their purpose.
+func (m *Mover) runReliefMoves(ctx context.Context, planned *snapshot, loads map[string]Load, moves []api.PlannedMove) error {
 	if m.balancing.attemptTimes == nil {
 		m.balancing.attemptTimes = map[string]time.Time{}
 	}
+	startTime := m.options.GetTime()
+	measuredTime := startTime
 	for _, move := range moves {
+		if m.options.GetTime().Sub(measuredTime) >= balanceInterval {
+			loads = m.cells.ListLoads(ctx)
+			m.balancing.recordLoads(loads)
+			measuredTime = m.options.GetTime()
+		}
+		if target, hasAnswered := loads[move.To]; !hasAnswered || !loads[move.From].IsRelievedBy(target.Load) {
+			continue
+		}
 		// The operator may have added a pin, or switched the balancing off.
-		if m.getState().Revision != planned.Revision {
+		if m.getState().Revision != planned.Revision || m.options.GetTime().Sub(startTime) >= maxRoundDuration {
 			return nil
 		}
 		m.balancing.attemptTimes[move.Cluster] = m.options.GetTime()

@@ -8,6 +8,18 @@ import (
 	"github.com/to-harbor/plimsoll/api"
 )
 
+func TestFleetStatusListsAMovingClusterOnce(t *testing.T) {
+	buildEntry := func(cell, name string, reason api.Reason) api.FleetClusterStatus {
+		return api.FleetClusterStatus{Cell: cell, ClusterStatus: api.ClusterStatus{Cluster: name, Reason: reason}}
+	}
+	expected := []api.FleetClusterStatus{
+		buildEntry("a", "fenced", api.ReasonMoving), buildEntry("b", "moved", ""), buildEntry("b", "prepared", api.ReasonMoving),
+		buildEntry("a", "conflicting", ""), buildEntry("b", "conflicting", ""),
+	}
+	listed := append([]api.FleetClusterStatus{buildEntry("a", "moved", api.ReasonMoving), buildEntry("a", "prepared", api.ReasonMoving)}, expected...)
+	require.Equal(t, expected, removeMovedEntries(listed))
+}
+
 func TestOnlyALastingCatchUpIsAnOverload(t *testing.T) {
 	var load Load
 	measurePressure(&api.Status{Health: api.Health{Members: []api.Member{

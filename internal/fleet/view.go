@@ -154,8 +154,24 @@ func (v *View) GetStatus(ctx context.Context) api.FleetStatus {
 			}
 		}
 	}
+	fleet.Clusters = removeMovedEntries(fleet.Clusters)
 	slices.SortStableFunc(fleet.Clusters, func(a, b api.FleetClusterStatus) int { return cmp.Compare(a.Cluster, b.Cluster) })
 	return fleet
+}
+
+// removeMovedEntries lists a cluster once if its source has answered during its move, and its target after it.
+func removeMovedEntries(clusters []api.FleetClusterStatus) []api.FleetClusterStatus {
+	counts := map[string]int{}
+	for _, cluster := range clusters {
+		counts[cluster.Cluster]++
+	}
+	return slices.DeleteFunc(clusters, func(cluster api.FleetClusterStatus) bool {
+		isMoved := cluster.Reason == api.ReasonMoving && counts[cluster.Cluster] > 1
+		if isMoved {
+			counts[cluster.Cluster]--
+		}
+		return isMoved
+	})
 }
 
 func (v *View) collectStatus(ctx context.Context) api.FleetStatus {

@@ -20,6 +20,8 @@ type Load struct {
 	// Utilization is the highest api.Member.Utilization of the nodes that have caught up, and CatchUpUtilization that of the others.
 	Utilization        float64 `json:"utilization,omitempty"`
 	CatchUpUtilization float64 `json:"catch_up_utilization,omitempty"`
+	// UnreadyNodeCount counts the members that are unreachable or have not caught up.
+	UnreadyNodeCount int `json:"unready_node_count,omitempty"`
 	// LaggingCount counts the clusters that the cell does not check as fast as their actions arrive.
 	LaggingCount int `json:"lagging_count,omitempty"`
 	// IsUpgrading reports that a reachable node has another feature version than the active one.

@@ -2,6 +2,7 @@ package placement
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -122,12 +123,12 @@ func (b *Balancer) listRelieving(cell *cellUsage) []string {
 // and the reasons.
 func (b *Balancer) selectReliefTarget(name string, source *reliefCell, targets []*reliefCell) (selected *reliefCell, obstacle string) {
 	cluster := source.clusters[name]
-	limit := max(lowUtilization, source.utilization-source.cost*cluster.inputRate-minUtilizationGap)
+	limit := computeTargetLimit(source.utilization - source.cost*cluster.inputRate)
 	var refusals []string
 	for _, target := range targets {
 		utilization := target.predictUtilization(cluster, source)
-		if err := target.checkCapacity(utilization, limit); err != nil {
-			refusals = append(refusals, err.Error())
+		if err := target.reported.checkCapacity(utilization, limit); err != nil {
+			refusals = append(refusals, fmt.Sprintf("cell %s %v", target.Name, err))
 		} else if err := CheckEligibility(b.describeCluster(name, source.cellUsage), target.Cell, target.reported); err != nil {
 			refusals = append(refusals, err.Error())
 		} else if selected == nil || utilization < selected.predictUtilization(cluster, source) {
@@ -137,15 +138,25 @@ func (b *Balancer) selectReliefTarget(name string, source *reliefCell, targets [
 	return selected, cmp.Or(strings.Join(refusals, "; "), "no less busy cell takes unpinned clusters")
 }
 
-// checkCapacity fails unless c, whose utilization with a further cluster is predicted, can take that cluster.
-func (c *reliefCell) checkCapacity(predicted, limit float64) error {
+// IsRelievedBy reports whether a planned move to target is still useful, now that the two cells have these loads.
+func (l Load) IsRelievedBy(target Load) bool {
+	pressure := l.getPressure()
+	return pressure > lowUtilization && target.checkCapacity(target.getPressure(), computeTargetLimit(pressure)) == nil
+}
+
+func computeTargetLimit(sourceUtilization float64) float64 {
+	return max(lowUtilization, sourceUtilization-minUtilizationGap)
+}
+
+// checkCapacity fails unless the cell, whose utilization with a further cluster is predicted, can take that cluster.
+func (l Load) checkCapacity(predicted, limit float64) error {
 	switch {
-	case c.reported.LaggingCount > len(c.clusters)/targetLaggingDivisor:
-		return fmt.Errorf("%d clusters of cell %s lag", c.reported.LaggingCount, c.Name)
-	case c.reported.CatchUpUtilization > 0:
-		return fmt.Errorf("a node of cell %s is catching up", c.Name)
+	case l.LaggingCount > len(l.LedgerBytes)/targetLaggingDivisor:
+		return fmt.Errorf("has %d lagging clusters", l.LaggingCount)
+	case l.UnreadyNodeCount > 0:
+		return errors.New("has a node that is down or catching up")
 	case predicted >= limit:
-		return fmt.Errorf("cell %s would have a utilization of %.0f%%, expected under %.0f%%", c.Name, 100*predicted, 100*limit)
+		return fmt.Errorf("would have a utilization of %.0f%%, expected under %.0f%%", 100*predicted, 100*limit)
 	default:
 		return nil
 	}

@@ -29,19 +29,19 @@ func TestReliefSelectsClustersAndTargets(t *testing.T) {
 		edit     func(cellMap *api.CellMap, source, target *Load)
 		expected []string
 	}{
-		"no obstacle":            {func(*api.CellMap, *Load, *Load) {}, []string{"a1", "a2", "a3", "a4"}},
-		"a busier cluster":       {func(_ *api.CellMap, source, _ *Load) { source.InputRates["a9"] *= 6 }, []string{"a9"}},
-		"a pin":                  {func(cellMap *api.CellMap, _, _ *Load) { cellMap.Pins["a1"] = "source" }, []string{"a2", "a3", "a4", "a5"}},
-		"a large ledger":         {func(_ *api.CellMap, source, _ *Load) { source.LedgerBytes["a1"] = quickMoveBytes }, []string{"a2", "a3", "a4", "a5"}},
-		"an unmeasured cluster":  {func(_ *api.CellMap, source, _ *Load) { delete(source.InputRates, "a1") }, []string{"a2", "a3", "a4", "a5"}},
-		"a target that fills":    {func(_ *api.CellMap, _, target *Load) { target.Utilization = 0.48 }, []string{"a1", "a2"}},
-		"a lagging target":       {func(_ *api.CellMap, _, target *Load) { target.LaggingCount = 1 }, nil},
-		"a busy target":          {func(_ *api.CellMap, _, target *Load) { target.Utilization = 0.65 }, []string{"a1"}},
-		"a nearly equal target":  {func(_ *api.CellMap, _, target *Load) { target.Utilization = 0.72 }, nil},
-		"a catch-up at a target": {func(_ *api.CellMap, _, target *Load) { target.CatchUpUtilization = 0.9 }, nil},
-		"a dedicated target":     {func(cellMap *api.CellMap, _, _ *Load) { cellMap.Cells[1].Shared = false }, nil},
-		"an ineligible target":   {func(_ *api.CellMap, _, target *Load) { target.MissingSecret = "a secret is missing" }, nil},
-		"a small target at rest": {func(_ *api.CellMap, _, target *Load) { target.Utilization, target.CoreCount = 0.1, 2 }, []string{"a1"}},
+		"no obstacle":             {func(*api.CellMap, *Load, *Load) {}, []string{"a1", "a2", "a3", "a4"}},
+		"a busier cluster":        {func(_ *api.CellMap, source, _ *Load) { source.InputRates["a9"] *= 6 }, []string{"a9"}},
+		"a pin":                   {func(cellMap *api.CellMap, _, _ *Load) { cellMap.Pins["a1"] = "source" }, []string{"a2", "a3", "a4", "a5"}},
+		"a large ledger":          {func(_ *api.CellMap, source, _ *Load) { source.LedgerBytes["a1"] = quickMoveBytes }, []string{"a2", "a3", "a4", "a5"}},
+		"an unmeasured cluster":   {func(_ *api.CellMap, source, _ *Load) { delete(source.InputRates, "a1") }, []string{"a2", "a3", "a4", "a5"}},
+		"a target that fills":     {func(_ *api.CellMap, _, target *Load) { target.Utilization = 0.48 }, []string{"a1", "a2"}},
+		"a lagging target":        {func(_ *api.CellMap, _, target *Load) { target.LaggingCount = 1 }, nil},
+		"a busy target":           {func(_ *api.CellMap, _, target *Load) { target.Utilization = 0.65 }, []string{"a1"}},
+		"a nearly equal target":   {func(_ *api.CellMap, _, target *Load) { target.Utilization = 0.72 }, nil},
+		"a target with a failure": {func(_ *api.CellMap, _, target *Load) { target.UnreadyNodeCount = 1 }, nil},
+		"a dedicated target":      {func(cellMap *api.CellMap, _, _ *Load) { cellMap.Cells[1].Shared = false }, nil},
+		"an ineligible target":    {func(_ *api.CellMap, _, target *Load) { target.MissingSecret = "a secret is missing" }, nil},
+		"a small target at rest":  {func(_ *api.CellMap, _, target *Load) { target.Utilization, target.CoreCount = 0.1, 2 }, []string{"a1"}},
 	} {
 		t.Run(name, func(t *testing.T) {
 			cellMap := api.CellMap{Cells: []api.Cell{{Name: "source", Shared: true}, {Name: "target", Shared: true}}, Pins: map[string]string{}}
@@ -84,6 +84,13 @@ func TestSlowCellOfABusyFleetIsRelieved(t *testing.T) {
 	moves, obstacles = planRelief(0.78)
 	require.Empty(t, moves)
 	require.Contains(t, obstacles["c0"], "cell c1 would have a utilization of 70%, expected under 68%")
+}
+
+func TestPlannedMoveLosesItsPurpose(t *testing.T) {
+	require.True(t, buildLoad("a", 0.9).IsRelievedBy(buildLoad("b", 0.7)))
+	require.True(t, buildLoad("a", 0.62).IsRelievedBy(buildLoad("b", 0.58)))
+	require.False(t, buildLoad("a", 0.55).IsRelievedBy(buildLoad("b", 0.1)), "the overload has ended")
+	require.False(t, buildLoad("a", 0.75).IsRelievedBy(buildLoad("b", 0.7)), "the target has become as busy")
 }
 
 func TestLagIsAnOverloadOnlyInManyClustersOfABusyCell(t *testing.T) {
