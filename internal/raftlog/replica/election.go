@@ -116,7 +116,7 @@ func (g *group) admitElectionMessage(m *raftpb.Message) bool {
 	}
 	// Of two equal pre-vote requests that cross, only one is granted. Both would lead to a split vote.
 	isCrossing := m.GetType() == raftpb.MsgPreVote && g.role == raft.StatePreCandidate &&
-		g.election.campaignedAtTick == g.set.tickCount && m.GetTerm() == g.leadership.Term+1
+		g.set.tickCount-g.election.campaignedAtTick <= g.set.getDistanceTicks() && m.GetTerm() == g.leadership.Term+1
 	return !isCrossing || candidate != g.getLastPosition() || m.GetFrom() < m.GetTo()
 }
 

@@ -56,18 +56,23 @@ func (g *group) updateLeadership() {
 		g.requeueRequests()
 	}
 	if current.IsLocal {
+		g.service.nextTransferTick = max(g.service.nextTransferTick, g.set.tickCount+settleFactor*g.set.getDistanceTicks())
 		g.set.logger.Info("this node leads", "group", g.id, "term", current.Term)
 	}
 }
 
 func (g *group) tickLeader() {
 	// The library's own quorum check takes up to two election timeouts.
+	graceTicks := g.computeGraceTicks()
 	if !g.isQuorumConnected() {
-		g.restartRaft()
+		if g.service.quorumlessTicks++; g.service.quorumlessTicks > graceTicks {
+			g.restartRaft()
+		}
 		return
 	}
+	g.service.quorumlessTicks = 0
 	// The library checks its quorum every electionTicks, so it gets that many ticks in the current timeout.
-	if g.set.tickCount*electionTicks%g.set.history.silenceTicks < electionTicks {
+	if g.set.tickCount*electionTicks%(g.set.history.silenceTicks+graceTicks) < electionTicks {
 		g.raft.Tick()
 	}
 	if g.resignIfImpaired() || g.resignIfCongested() || g.continueUrgentTransfer() {

@@ -11,6 +11,10 @@ const (
 	timeoutRoundTripCount = 5
 	// maxBaseTicks bounds the timeout that round trips cause.
 	maxBaseTicks = 10 * electionTicks
+	// graceFactor and settleFactor multiply getDistanceTicks. The first covers three losses of one packet in a row, and the
+	// second the proofs that a new leader needs in order to be ready.
+	graceFactor  = 3
+	settleFactor = 4
 	// An echo waits up to one tick at the peer, and arrives in the middle of a tick.
 	echoDelayTicks = 1
 	// The shortest round trip of one to two roundTripWindow counts, so that a busy node does not seem distant.
@@ -66,6 +70,25 @@ func (s *Set) computeBaseTicks() int64 {
 	}
 	slices.Sort(roundTrips)
 	return min(max(timeoutRoundTripCount*roundTrips[len(voters)/2], electionTicks), maxBaseTicks)
+}
+
+// getDistanceTicks returns what the round trips have added to the election timeout. It is 0 within one data center.
+func (s *Set) getDistanceTicks() int64 { return s.history.baseTicks - electionTicks }
+
+// computeGraceTicks returns for how long this leader goes on without a quorum. That is 0 unless so many voters have been down
+// for a while that the others cannot elect a successor. Stepping down would then only add an election to the silence.
+func (g *group) computeGraceTicks() int64 {
+	s := g.set
+	graceTicks, liveCount := graceFactor*s.getDistanceTicks(), 0
+	for _, name := range g.voters {
+		if p := s.getPeer(name); p != nil && s.tickCount-p.heardAtTick < s.history.silenceTicks+graceTicks {
+			liveCount++
+		}
+	}
+	if 2*liveCount > len(g.voters) {
+		return 0
+	}
+	return graceTicks
 }
 
 // scaleTicks lengthens a duration that suits the default election timeout as the round trips have lengthened that.

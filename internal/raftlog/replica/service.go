@@ -42,6 +42,8 @@ type leaderService struct {
 	previousCommitIndex uint64
 	nextTransferTick    int64
 	commitWait          commitWait
+	// quorumlessTicks counts the consecutive ticks without a connected quorum.
+	quorumlessTicks int64
 	// urgentSuccessor is the target of the running transfer if this node began it as unhealthy, and otherwise nil.
 	urgentSuccessor *peer
 	resignAtTick    int64

@@ -17,6 +17,10 @@ type NetworkConditions struct {
 	// A message is held back with ReorderRate, for up to ReorderDelay. The others keep the order of their lane.
 	ReorderRate  float64
 	ReorderDelay time.Duration
+	// A message is retransmitted with RetransmissionRate, as by TCP. It and the later ones of its lane wait for RetransmissionDelay,
+	// which doubles with each further loss.
+	RetransmissionRate  float64
+	RetransmissionDelay time.Duration
 	// EntryQueueDelay is a further delay on platform.LaneEntries, as behind a backlog.
 	EntryQueueDelay time.Duration
 	// CongestedMachine, unless it is empty, is the only sender with EntryQueueDelay.
@@ -114,6 +118,9 @@ func (e *endpoint) transmit(peer string, lane platform.Lane, message []byte) {
 	}
 	if lane == platform.LaneEntries && (conditions.CongestedMachine == "" || conditions.CongestedMachine == e.process.machine.name) {
 		delay += conditions.EntryQueueDelay
+	}
+	for timeout := conditions.RetransmissionDelay; timeout > 0 && l.random.Float64() < conditions.RetransmissionRate; timeout *= 2 {
+		delay += timeout
 	}
 	if l.random.Float64() < conditions.ReorderRate {
 		delay += DrawDuration(l.random, 0, conditions.ReorderDelay)
