@@ -127,6 +127,7 @@ run_generator() {
   local servers
   servers=$(list_servers $(($1 % ${stages%%@*})))
   until "$binaries/plimsoll" status --server "$servers" "${client_flags[@]}" &> /dev/null; do sleep 0.5; done
+  record_machine > "$output/generator-machine-$1" &
   # shellcheck disable=SC2086 # load is a list of flags.
   exec "$binaries/bench" --fleet --server "$servers" "${client_flags[@]}" --cluster-prefix "g$1-" \
     --end-at $((start + end)) --samples "$output/samples-$1" --json $load > "$output/result-$1.json" 2> "$output/generator-$1.log"
