@@ -6,3 +6,5 @@ With [ten cells at 3M actions/s](growing-a-fleet.md#ten-cells-with-automatic-bal
 A small cell on one machine does not: its checkpoint has 13 MB, and its p99 is 41 ms. A cell at full size needs 24 cores and its generators 12.
 
 **The second question:** one cell has a p99 of 174 ms, so the seconds come from the fleet. Do three cells show them, with moves off a leader that has four of its eight CPUs?
+
+**The third question:** does a restarted node of such a cell become ready sooner if its replay detaches no clusters? One loaded machine could not write a log of that shape.
