@@ -25,5 +25,5 @@ A connection's timeout of 500 ms grows by five times the duration of its dial. T
 
 ## What remains
 
-One failover of four took 6.7 s. The machine was then heavily loaded, and its logs were not kept, so the cause is unknown.
+One failover of four took 6.7 s. The machine was then heavily loaded, and its logs were not kept. A simulation has since shown [three causes of such delays](bugs/slow-failover-between-distant-nodes.md).
 A cell that has not yet exchanged heartbeats starts with the default timeouts. A link above 300 ms still counts as impaired.
