@@ -44,6 +44,8 @@ type Load struct {
 	QueuedBytes, LongQueueCount int64
 	// RunnableBytes weighs the input that waits only for a core, up to MaxRunnableBytes for each cluster.
 	RunnableBytes int64
+	// DenseRunnableBytes is the part of RunnableBytes in clusters with ClusterLoad.IsDense.
+	DenseRunnableBytes int64
 	// EvaluatedBytes is about the weight that the node has evaluated in the last RefillDuration. Only the sum has it.
 	EvaluatedBytes int64
 	// FreeSpaceBytes is the free space in the ledgers that counts against their limit. Only the sum has it.
@@ -70,6 +72,7 @@ func (l *Load) Replace(previous, current Load) {
 	l.WaitingBytes += current.WaitingBytes - previous.WaitingBytes
 	l.QueuedBytes += current.QueuedBytes - previous.QueuedBytes
 	l.RunnableBytes += current.RunnableBytes - previous.RunnableBytes
+	l.DenseRunnableBytes += current.DenseRunnableBytes - previous.DenseRunnableBytes
 	l.LongQueueCount += current.LongQueueCount - previous.LongQueueCount
 }
 
@@ -79,6 +82,8 @@ func (l Load) IsLagging() bool { return l.LagBytes >= maxLagBytes }
 // ClusterLoad is the load of one cluster.
 type ClusterLoad struct {
 	Load
+	// IsDense says that the cluster's work is mostly alerts. Its input then holds back no cluster without IsDense.
+	IsDense bool
 	// Waiting has the parts of WaitingBytes.
 	Waiting cluster.Waiting
 	// BacklogAge is how long the oldest input of the backlog has waited.

@@ -137,7 +137,7 @@ func (i *Ingester) runRound() {
 func (i *Ingester) proposeEntry(shard int, r *round) bool {
 	log := &i.logs[shard-1]
 	// The entries of a stalled log must not count against the others, so each log has a part of the headroom.
-	headroomBytes := (r.total.getRunnableLimit()-r.total.RunnableBytes)/headroomDivisor - log.uncommittedRunnableBytes
+	headroomBytes := (r.total.getRunnableLimit()-r.total.RunnableBytes+r.total.DenseRunnableBytes)/headroomDivisor - log.uncommittedRunnableBytes
 	if headroomBytes <= 0 || !log.hasCapacity(log.queuedWeight, maxFastUncommittedWeight) {
 		return false
 	}
@@ -216,7 +216,8 @@ func (i *Ingester) selectTurns(log *logQueue, r *round) (turns []turn, readyWeig
 		if isFull {
 			overtaken = i.findOvertakenVersions(q, &load)
 		}
-		if isGathering || isFull && overtaken == nil {
+		awaitsCore := load.IsDense && r.total.RunnableBytes >= r.total.getRunnableLimit()
+		if isGathering || awaitsCore || isFull && overtaken == nil {
 			log.pushQueue(q)
 			continue
 		}

@@ -18,6 +18,8 @@ type Workers struct {
 	// Step runs short tasks of clusters, and Bulk long ones, such as snapshots. Pipelined runs those of the few
 	// clusters that dominate a backlog, so that they wait behind no others. All three run tasks in parallel.
 	Step, Bulk, Pipelined platform.Worker
+	// Storm runs the other tasks of the clusters whose work is mostly alerts, in parallel on half of the cores.
+	Storm platform.Worker
 	// The others are serial. Split takes the entries of many clusters off the loop, and Encode and Decode large control entries.
 	// Publish and Observe are the two stages of publication.
 	Split, Encode, Decode, Publish, Observe, Checkpoint platform.Worker
@@ -31,6 +33,7 @@ func NewWorkers(loop platform.Loop, coreCount int) Workers {
 		Step:       loop.NewWorker("step", max(8, coreCount)),
 		Pipelined:  loop.NewWorker("pipelined", max(8, coreCount)),
 		Bulk:       loop.NewWorker("bulk", max(2, coreCount/2)),
+		Storm:      loop.NewWorker("storm", max(2, coreCount/2)),
 		Split:      loop.NewWorker("split", 1),
 		Encode:     loop.NewWorker("encode", 1),
 		Decode:     loop.NewWorker("decode", 1),

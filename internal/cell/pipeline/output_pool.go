@@ -3,6 +3,8 @@ package pipeline
 import (
 	"cmp"
 	"slices"
+
+	"github.com/to-harbor/plimsoll/internal/cell/ingest"
 )
 
 // A step builds all its alerts before the bounds on a cluster's output apply, and they can have many times the size of its
@@ -36,9 +38,9 @@ type outputPool struct {
 	limitBytes, usedBytes int64
 	// reservedBytes is the part of usedBytes that stands for running tasks.
 	reservedBytes int64
-	// waiting has the runners in the order of their turns, and runnableBytes the sum of their ingest.Load.RunnableBytes.
-	waiting       []*runner
-	runnableBytes int64
+	// waiting has the runners in the order of their turns, and waitingLoad the sum of their loads.
+	waiting     []*runner
+	waitingLoad ingest.Load
 	// isClosed is set while the output that waits for disk space leaves no memory for the pool.
 	isClosed bool
 }
@@ -57,12 +59,12 @@ type poolState struct {
 
 func (o *outputPool) isFull() bool { return o.isClosed || o.usedBytes >= o.limitBytes }
 
-// getBlockedBytes returns the input of the waiting runners if they wait for publication rather than for cores.
-func (o *outputPool) getBlockedBytes() int64 {
+// getBlockedLoad returns the load of the waiting runners if they wait for publication rather than for cores.
+func (o *outputPool) getBlockedLoad() ingest.Load {
 	if o.isClosed || o.usedBytes-o.reservedBytes >= o.limitBytes/2 {
-		return o.runnableBytes
+		return o.waitingLoad
 	}
-	return 0
+	return ingest.Load{}
 }
 
 // selectPool returns the pool of the runner's next task and what that reserves, or nil.
@@ -79,7 +81,7 @@ func (r *runner) selectPool() (*outputPool, int64) {
 		return nil, 0
 	case r.summary.isLarge:
 		return &pools[bulkPool], reservedBytes
-	case weight < minHeavyBytes:
+	case weight < minHeavyBytes && !r.isDense():
 		return &pools[lightPool], reservedBytes
 	default:
 		return &pools[heavyPool], reservedBytes
@@ -94,7 +96,7 @@ func (o *outputPool) admitRunner(r *runner) bool {
 	if r.awaitedPool != o {
 		r.leavePoolQueue()
 		r.awaitedPool, o.waiting = o, append(o.waiting, r)
-		o.runnableBytes += r.load.RunnableBytes
+		o.waitingLoad.Replace(ingest.Load{}, r.load)
 	}
 	return false
 }
@@ -103,7 +105,7 @@ func (r *runner) leavePoolQueue() {
 	if o := r.awaitedPool; o != nil {
 		index := slices.Index(o.waiting, r)
 		o.waiting = slices.Delete(o.waiting, index, index+1)
-		o.runnableBytes -= r.load.RunnableBytes
+		o.waitingLoad.Replace(r.load, ingest.Load{})
 		r.awaitedPool = nil
 	}
 }

@@ -185,7 +185,9 @@ func (p *Pipeline) GetLoad() ingest.Load {
 	load.EvaluatedBytes = p.evaluated.measure(p.getElapsed())
 	load.FreeSpaceBytes = p.measureFreeSpace()
 	for index := range p.pools {
-		load.RunnableBytes -= p.pools[index].getBlockedBytes()
+		blocked := p.pools[index].getBlockedLoad()
+		load.RunnableBytes -= blocked.RunnableBytes
+		load.DenseRunnableBytes -= blocked.DenseRunnableBytes
 	}
 	return load
 }
@@ -208,7 +210,7 @@ func (p *Pipeline) GetClusterLoad(name string) ingest.ClusterLoad {
 	}
 	return ingest.ClusterLoad{
 		HighestEpoch: highest.Cluster, HighestVersion: highest.Version,
-		Load: r.load, Waiting: r.summary.waiting, BacklogAge: max(r.unpublished.measureAge(now), r.unevaluated.measureAge(now)),
+		IsDense: r.isDense(), Load: r.load, Waiting: r.summary.waiting, BacklogAge: max(r.unpublished.measureAge(now), r.unevaluated.measureAge(now)),
 		RefillBytes: min(r.unpublished.removed.measure(now), r.unevaluated.removed.measure(now)),
 	}
 }

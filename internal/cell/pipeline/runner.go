@@ -23,6 +23,8 @@ const (
 	minOutputBytes      = 8 << 10
 	maxOutputBytes      = 8 << 20
 	maxTotalOutputBytes = 64 << 20
+	// maxDenseOutputBytes replaces maxTotalOutputBytes for a dense cluster, which leaves the rest to the others.
+	maxDenseOutputBytes = maxTotalOutputBytes / 2
 )
 
 // runner drives the state machine of one cluster.
@@ -71,6 +73,7 @@ type runner struct {
 	// load is the runner's share of Pipeline.load.
 	load         ingest.Load
 	statusHandle status.Handle
+	density      alertDensity
 
 	verification
 	proposalState
@@ -231,7 +234,11 @@ func (r *runner) enqueueEntry(index uint64, data []byte) error {
 
 // isBlocked reports whether the runner's steps wait for the publication of earlier ones.
 func (r *runner) isBlocked() bool {
-	return r.heldBytes > 0 || r.outputBytes >= maxOutputBytes || r.outputBytes >= minOutputBytes && r.pipeline.outputBytes-r.pipeline.heldBytes >= maxTotalOutputBytes
+	totalLimit := int64(maxTotalOutputBytes)
+	if r.isDense() {
+		totalLimit = maxDenseOutputBytes
+	}
+	return r.heldBytes > 0 || r.outputBytes >= maxOutputBytes || r.outputBytes >= minOutputBytes && r.pipeline.outputBytes-r.pipeline.heldBytes >= totalLimit
 }
 
 // schedule starts the runner's next task or read, if it has one and may run it.
@@ -273,6 +280,8 @@ func (r *runner) startSteps() {
 		task.worker = p.options.Workers.Bulk
 	} else if task.isPipelined {
 		task.worker = p.options.Workers.Pipelined
+	} else if r.isDense() {
+		task.worker = p.options.Workers.Storm
 	}
 	r.isBusy = true
 	r.wasVisited = false
@@ -321,6 +330,7 @@ func (r *runner) finishSteps(task *stepTask, err error) {
 	now, previousWeight := r.pipeline.getElapsed(), r.unevaluated.weight
 	r.unevaluated.removeThrough(r.summary.position.Index, now)
 	r.pipeline.evaluated.add(previousWeight-r.unevaluated.weight, now)
+	r.density.addTask(task.steps, previousWeight-r.unevaluated.weight)
 	r.addSteps(task.steps, now)
 	r.updateLoad()
 	r.pipeline.notify()
@@ -382,9 +392,12 @@ func (r *runner) updateLoad() {
 	if r.machine != nil && !r.summary.isLarge && !r.isBlocked() && !r.awaitsGrowth {
 		load.RunnableBytes = min(r.unevaluated.weight, ingest.MaxRunnableBytes)
 	}
+	if r.isDense() {
+		load.DenseRunnableBytes = load.RunnableBytes
+	}
 	load.SetQueuedBytes(r.summary.waiting.QueuedBytes)
 	if r.awaitedPool != nil {
-		r.awaitedPool.runnableBytes += load.RunnableBytes - r.load.RunnableBytes
+		r.awaitedPool.waitingLoad.Replace(r.load, load)
 	}
 	r.pipeline.load.Replace(r.load, load)
 	r.load = load

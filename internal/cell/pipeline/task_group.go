@@ -35,7 +35,7 @@ func (g *taskGrouper) groupTasks(startTasks func()) {
 // addTask reports whether task has joined a group. Only a few actions that wait for nothing are sure to take little time.
 func (g *taskGrouper) addTask(task *stepTask) bool {
 	r := task.runner
-	if !g.isOpen || r.summary.hasWork || r.summary.waiting.HasActions || r.unevaluated.weight > maxGroupedWeight ||
+	if !g.isOpen || r.isDense() || r.summary.hasWork || r.summary.waiting.HasActions || r.unevaluated.weight > maxGroupedWeight ||
 		r.summary.state.LedgerBytes > maxGroupedLedgerBytes || slices.ContainsFunc(task.inputs, func(taken clusterInput) bool { return taken.batchCount == 0 }) {
 		return false
 	}
