@@ -85,6 +85,7 @@ func runNode(signalContext context.Context, flags *serveFlags, endpoint *apiEndp
 	options := flags.node
 	options.Logger = logger
 	options.OnFailure = fail
+	endpoint.serverOptions.IsContended = host.StartThreadBalancer(ctx).IsContended
 	options.GetUtilization = host.StartUtilizationMeter(ctx)
 	delivery := notify.NewHTTPTransport(flags.api.secretsDirectory)
 	options.CheckSecrets = delivery.CheckSecrets

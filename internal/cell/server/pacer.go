@@ -12,6 +12,8 @@ const (
 	// A batch costs a node as much CPU time as about ten actions, so batchRatePerCore takes a third of the machine
 	// (journal/latency.md).
 	batchRatePerCore = 1500
+	// contendedRateDivisor applies while other processes compete for the cores (journal/busy-host.md).
+	contendedRateDivisor = 2
 	// maxBatchInterval bounds the delay that pacing adds to an alert.
 	maxBatchInterval = 50 * time.Millisecond
 	pacingWindow     = 100 * time.Millisecond
@@ -21,6 +23,8 @@ const (
 // hundreds of sources are slowed only by the queues of a saturated node. It is safe for concurrent use.
 type batchPacer struct {
 	targetRate float64
+	// isContended can be nil.
+	isContended func() bool
 
 	mutex       sync.Mutex
 	windowStart time.Time
@@ -34,8 +38,12 @@ func (p *batchPacer) recordBatch(now time.Time) time.Duration {
 	defer p.mutex.Unlock()
 	p.batchCount++
 	if elapsed := now.Sub(p.windowStart); elapsed >= pacingWindow {
+		targetRate := p.targetRate
+		if p.isContended != nil && p.isContended() {
+			targetRate /= contendedRateDivisor
+		}
 		// The square root damps the loop, since a source hears of an interval only with its next reply.
-		factor := math.Sqrt(float64(p.batchCount) / elapsed.Seconds() / p.targetRate)
+		factor := math.Sqrt(float64(p.batchCount) / elapsed.Seconds() / targetRate)
 		p.interval = min(max(time.Duration(float64(p.interval)*factor), actionstream.DefaultBatchInterval), maxBatchInterval)
 		p.windowStart = now
 		p.batchCount = 0

@@ -85,6 +85,8 @@ type Options struct {
 	Archive Archive
 	// ConfirmActions, unless it is nil, must succeed between the commit of actions and their acknowledgement.
 	ConfirmActions func(context.Context) error
+	// IsContended, unless it is nil, reports whether other processes compete for the node's cores.
+	IsContended func() bool
 	// Registry gets the server's metrics and is served at /metrics.
 	Registry *prometheus.Registry
 	Logger   *slog.Logger
@@ -132,7 +134,7 @@ func New(options Options) *Server {
 	s := &Server{
 		options:            options,
 		node:               options.Node,
-		pacer:              batchPacer{targetRate: batchRatePerCore * float64(runtime.GOMAXPROCS(0))},
+		pacer:              batchPacer{targetRate: batchRatePerCore * float64(runtime.GOMAXPROCS(0)), isContended: options.IsContended},
 		reader:             &query.Reader{Node: options.Node, Ownership: options.Ownership, Incidents: options.Incidents, Leases: options.Leases, Archive: options.Archive},
 		mux:                http.NewServeMux(),
 		fleetView:          options.FleetView,
