@@ -44,7 +44,7 @@ type Load struct {
 	QueuedBytes, LongQueueCount int64
 	// RunnableBytes weighs the input that waits only for a core, up to MaxRunnableBytes for each cluster.
 	RunnableBytes int64
-	// DenseRunnableBytes is the part of RunnableBytes in clusters with ClusterLoad.IsDense.
+	// DenseRunnableBytes is the part of RunnableBytes in clusters with ClusterLoad.IsDense. It has a limit of its own.
 	DenseRunnableBytes int64
 	// EvaluatedBytes is about the weight that the node has evaluated in the last RefillDuration. Only the sum has it.
 	EvaluatedBytes int64

@@ -277,3 +277,27 @@ func TestCopyFilterKeepsEqualBatchesOfSimilarlyNamedClusters(t *testing.T) {
 		}
 	}
 }
+
+// denseCell makes the cluster "dense" dense.
+type denseCell struct{ *fixture }
+
+func (denseCell) GetClusterLoad(name string) ClusterLoad {
+	return ClusterLoad{IsDense: name == "dense"}
+}
+
+func TestInputOfDenseClustersHoldsBackOnlyDenseClusters(t *testing.T) {
+	f, body := newFixture(t), &action.Unbind{Pod: "p"}
+	f.ingester.cell = denseCell{f}
+	f.totalLoad.RunnableBytes, f.totalLoad.DenseRunnableBytes = minRunnableLimit, minRunnableLimit
+	dense, healthy := buildActions("dense", 3, body), buildActions("healthy", 3, body)
+	f.submit(dense)
+	f.submit(healthy)
+	require.Equal(t, healthy, f.commitAll(nil))
+
+	f.totalLoad.DenseRunnableBytes--
+	f.ingester.Advance()
+	f.world.RunFor(maxRoundInterval)
+	require.Equal(t, dense, f.commitAll(nil))
+	require.Equal(t, []error{nil, nil}, f.results)
+	f.requireEmptyQueues()
+}

@@ -216,7 +216,7 @@ func (i *Ingester) selectTurns(log *logQueue, r *round) (turns []turn, readyWeig
 		if isFull {
 			overtaken = i.findOvertakenVersions(q, &load)
 		}
-		awaitsCore := load.IsDense && r.total.RunnableBytes >= r.total.getRunnableLimit()
+		awaitsCore := load.IsDense && r.total.DenseRunnableBytes >= r.total.getRunnableLimit()
 		if isGathering || awaitsCore || isFull && overtaken == nil {
 			log.pushQueue(q)
 			continue
