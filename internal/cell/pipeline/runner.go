@@ -275,13 +275,15 @@ func (r *runner) startSteps() {
 	r.reserveOutput(pool, reservedBytes)
 	p.memory.growthBytes += task.resources.GrowthBytes
 	r.takeInputs(task)
-	task.worker = p.options.Workers.Step
-	if r.summary.isLarge {
-		task.worker = p.options.Workers.Bulk
-	} else if task.isPipelined {
-		task.worker = p.options.Workers.Pipelined
-	} else if r.isDense() {
-		task.worker = p.options.Workers.Storm
+	switch workers := &p.options.Workers; {
+	case r.summary.isLarge:
+		task.worker = workers.Bulk
+	case task.isPipelined:
+		task.worker = workers.Pipelined
+	case r.isDense():
+		task.worker = workers.Storm
+	default:
+		task.worker = workers.Step
 	}
 	r.isBusy = true
 	r.wasVisited = false
