@@ -9,6 +9,7 @@ import (
 	"github.com/to-harbor/plimsoll/api"
 	"github.com/to-harbor/plimsoll/internal/base/kv"
 	"github.com/to-harbor/plimsoll/internal/base/versionmap"
+	"github.com/to-harbor/plimsoll/internal/engine/ledger/store"
 )
 
 const (
@@ -36,6 +37,12 @@ func (c *Chain) RecordHistory() error {
 	c.state.DigestCount += len(c.passed.Versions)
 	c.passed = versionmap.Block{Versions: versionBuffers.reset(c.passed.Versions), Values: digestBuffers.reset(c.passed.Values)}
 	return err
+}
+
+// PrefetchHistory queues the memory that RecordHistory writes next.
+func (c *Chain) PrefetchHistory(p *store.Prefetcher) {
+	store.PrefetchEnd(p, c.state.History.Tail.Versions)
+	store.PrefetchEnd(p, c.state.History.Tail.Values)
 }
 
 // matchHistory handles sorted arrivals whose versions the chain has passed.

@@ -115,3 +115,6 @@ func prefetchDevices(p *store.Prefetcher, added, removed []prefetchedDevice) {
 	}
 	p.Flush()
 }
+
+// PrefetchShards queues the fields of the first shards.
+func (s *State) PrefetchShards(p *store.Prefetcher) { store.PrefetchSlice(p, s.shards) }

@@ -88,7 +88,7 @@ func (t *Tracker) ReadCondition(r *format.Reader) {
 // ReadNamedGroup restores a format.TagNamedGroup record.
 func (t *Tracker) ReadNamedGroup(r *format.Reader) {
 	if rule := t.readRule(r); rule != nil {
-		t.byRule[rule.GetIndex()].isGroupNamed = true
+		t.useRule(getRuleIndex(rule)).isGroupNamed = true
 	}
 }
 

@@ -235,10 +235,10 @@ func (s *step) endCondition(handle store.Handle) {
 
 // finishClearing ends the groups without an announced condition, and appends all cleared keys to the output.
 func (s *step) finishClearing() {
-	for index := range s.byRule {
+	for _, index := range s.usedRules {
 		if conditions := &s.byRule[index]; conditions.isGroupNamed && conditions.countAnnounced() == 0 {
 			conditions.isGroupNamed = false
-			s.cleared = append(s.cleared, getGroupID(s.getRule(ruleIndex(index))).FormatKey())
+			s.cleared = append(s.cleared, getGroupID(s.getRule(index)).FormatKey())
 		}
 	}
 	slices.Sort(s.cleared)

@@ -1,12 +1,15 @@
 package report
 
 import (
+	"cmp"
 	"reflect"
+	"slices"
 
 	"github.com/to-harbor/plimsoll/internal/base/invariants"
+	"github.com/to-harbor/plimsoll/internal/engine/ledger/store"
 )
 
-// totals is what follows from all conditions and the settings. Computing it reads a few cache lines for each rule.
+// totals is what follows from all conditions and the settings. Computing it reads a few cache lines for each used rule.
 type totals struct {
 	byteCount     int64
 	findingCounts []FindingCount
@@ -14,15 +17,16 @@ type totals struct {
 
 func (t *Tracker) computeTotals() *totals {
 	computed := new(totals)
-	for index := range t.byRule {
-		if t.byRule[index].byteCount != 0 && !t.context.Settings.IsFuture(t.getRule(ruleIndex(index))) {
-			computed.byteCount += t.byRule[index].byteCount
+	for _, index := range t.usedRules {
+		conditions, rule := &t.byRule[index], t.getRule(index)
+		if conditions.count() == 0 {
+			continue
 		}
-	}
-	for _, rule := range t.context.Rules.List() {
+		if !t.context.Settings.IsFuture(rule) {
+			computed.byteCount += conditions.byteCount
+		}
 		if count, minStatus := t.selectFindings(rule); count > 0 {
 			counted := FindingCount{Rule: rule.Name, Severity: t.context.Settings.GetSeverity(rule), Count: count}
-			conditions := &t.byRule[rule.GetIndex()]
 			for _, exceptedCount := range conditions.exceptedCounts[minStatus:] {
 				counted.UnsuppressedCount += exceptedCount
 			}
@@ -33,6 +37,7 @@ func (t *Tracker) computeTotals() *totals {
 			computed.findingCounts = append(computed.findingCounts, counted)
 		}
 	}
+	slices.SortFunc(computed.findingCounts, func(a, b FindingCount) int { return cmp.Compare(a.Rule, b.Rule) })
 	return computed
 }
 
@@ -53,3 +58,11 @@ func (t *Tracker) CountBytes() int64 { return t.getTotals().byteCount }
 
 // CountFindings returns a count for each rule that has findings, sorted by rule. The caller must not modify them.
 func (t *Tracker) CountFindings() []FindingCount { return t.getTotals().findingCounts }
+
+// PrefetchLists queues what most steps read through the fields of t.
+func (t *Tracker) PrefetchLists(p *store.Prefetcher) {
+	if t.totals != nil {
+		store.Prefetch(p, t.totals)
+	}
+	store.PrefetchSlice(p, t.usedRules)
+}

@@ -75,6 +75,8 @@ type ruleConditions struct {
 	overriddenCount int
 	// isGroupNamed reports that an alert or activation has named the rule's group, which has not cleared since.
 	isGroupNamed bool
+	// isUsed reports that the rule is in Tracker.usedRules.
+	isUsed bool
 }
 
 func (c *ruleConditions) count() int {
@@ -92,6 +94,8 @@ type Tracker struct {
 	conditions store.Dictionary[condition]
 	// byRule is indexed by ruleIndex.
 	byRule []ruleConditions
+	// usedRules has, in no order, the elements of byRule that have ever had a condition or a named group.
+	usedRules []ruleIndex
 	// pivot is the encoded subject for which the zero handle stands in a search of ruleConditions.sorted.
 	pivot string
 	// totals is nil after a change of the conditions or the settings. Every step of a cluster reads it.
@@ -118,6 +122,15 @@ func (t *Tracker) Grow() {
 }
 
 func (t *Tracker) getRule(index ruleIndex) *rules.Rule { return t.context.Rules.Get(int(index)) }
+
+// useRule returns the conditions of a rule that is about to get one, or a named group.
+func (t *Tracker) useRule(index ruleIndex) *ruleConditions {
+	conditions := &t.byRule[index]
+	if !conditions.isUsed {
+		conditions.isUsed, t.usedRules = true, append(t.usedRules, index)
+	}
+	return conditions
+}
 
 func getKey(id *rules.ConditionID) string { return unsafe.String(&id[0], len(id)) }
 
@@ -152,7 +165,7 @@ func (t *Tracker) insert(id rules.ConditionID, header condition, subject, actor 
 	}
 	header.subjectLength, header.isExcepted, header.isOverridden = uint16(len(subject)), false, false
 	handle := t.conditions.Insert(store.HashKey(getKey(&id)), header, getKey(&id), subject+actor)
-	index := &t.byRule[header.rule]
+	index := t.useRule(header.rule)
 	if len(index.unsorted) == maxUnsorted {
 		t.sortConditions(index)
 	}

@@ -64,3 +64,10 @@ func (r *Router) prefetchNamespace(p *store.Prefetcher, index uint32) {
 	p.AddRange(unsafe.Pointer(r.directory.namespaces.Get(index)), unsafe.Offsetof(namespace{}.changeIndex))
 	r.work.prefetchedNamespaces = append(r.work.prefetchedNamespaces, index)
 }
+
+// PrefetchLists queues what most actions read through the fields of r.
+func (r *Router) PrefetchLists(p *store.Prefetcher) {
+	r.directory.objects[Pod].PrefetchLists(p)
+	r.directory.objects[Claim].PrefetchLists(p)
+	r.listings.PrefetchLists(p)
+}

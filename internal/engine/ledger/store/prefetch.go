@@ -79,6 +79,18 @@ func (a *Arena[H]) Prefetch(p *Prefetcher, handle Handle) {
 	}
 }
 
+// PrefetchEnd queues the last element of a slice, beside which append writes.
+func PrefetchEnd[T any](p *Prefetcher, values []T) {
+	PrefetchSlice(p, values[max(len(values), 1)-1:])
+}
+
+// PrefetchLists queues the lists that Get, Add and Delete read first.
+func (a *Arena[H]) PrefetchLists(p *Prefetcher) {
+	PrefetchSlice(p, a.pages)
+	PrefetchSlice(p, a.freeByWords)
+	PrefetchSlice(p, a.deleted[:min(cap(a.deleted), 1)])
+}
+
 // Additions counts, by size in words, the records that are about to be added to one Arena.
 type Additions [48]uint8
 

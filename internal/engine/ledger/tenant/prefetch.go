@@ -77,3 +77,10 @@ func (w *Worker) prefetchSlots(window []batch.Operation) {
 	}
 	p.Flush()
 }
+
+// PrefetchShards queues the fields of all shards.
+func (s *State) PrefetchShards(p *store.Prefetcher) {
+	for index := range s.records.shards {
+		store.Prefetch(p, &s.records.shards[index])
+	}
+}
