@@ -80,5 +80,6 @@ func (a *Action) GetIdentity() string {
 
 // FormatID returns the action ID of version in cluster.
 func FormatID(cluster string, version int64) string {
-	return cluster + ":" + strconv.FormatInt(version, 10)
+	const maxDigitCount = 20
+	return cluster + ":" + string(strconv.AppendInt(make([]byte, 0, maxDigitCount), version, 10))
 }

@@ -198,22 +198,17 @@ func (c *Cluster) scheduleLimitedEpochs() {
 	}
 }
 
-func (c *Cluster) evaluateAndRecord(e *epoch, output *chain.Output, decided *EpochOutcome) (err error) {
-	var historyErr error
+func (c *Cluster) evaluateAndRecord(e *epoch, output *chain.Output, decided *EpochOutcome) error {
 	versions := e.chain.ListReadyVersions()
-	if len(output.Ready) >= minParallelDigestCount && c.resources.IsParallel {
-		var history conc.WaitGroup
-		history.Go(func() { historyErr = e.chain.RecordHistory() })
-		err = c.evaluate(e, output, versions, decided)
-		history.Wait()
-	} else {
-		err = c.evaluate(e, output, versions, decided)
-		historyErr = e.chain.RecordHistory()
+	if len(output.Ready) < minParallelDigestCount || !c.resources.IsParallel {
+		return cmp.Or(c.evaluate(e, output, versions, decided), e.chain.RecordHistory())
 	}
-	if err != nil {
-		return err
-	}
-	return historyErr
+	var historyErr error
+	var history conc.WaitGroup
+	history.Go(func() { historyErr = e.chain.RecordHistory() })
+	err := c.evaluate(e, output, versions, decided)
+	history.Wait()
+	return cmp.Or(err, historyErr)
 }
 
 // restartChain replaces the chain of e, which has panicked in a step that began at start. The verdict store gives the

@@ -39,7 +39,7 @@ func newConflictCheck(family action.Family) Check[NamedCounterView] {
 
 // DescribeCharging sets the Change of an action that gave an amount, or a whole named counter, to holder.
 func DescribeCharging(evidence *api.Evidence, holder api.Holder, given string) {
-	describePlacement(evidence, holder, "gave "+given+" to "+FormatHolder(holder))
+	describePlacement(evidence, &holder, appendTexts(make([]byte, 0, typicalChangeBytes), "gave ", given, " to ", FormatHolder(holder)))
 }
 
 // FormatHolder names a holder of named counters: "pod web-0 in acme-prod".

@@ -71,7 +71,7 @@ func NewConditionID(rule *Rule, subject api.Subject) ConditionID {
 
 // FormatKey returns the identifier as the API shows it.
 func (id ConditionID) FormatKey() api.ConditionKey {
-	return api.ConditionKey(hex.EncodeToString(id[:]))
+	return api.ConditionKey(hex.AppendEncode(make([]byte, 0, 2*len(id)), id[:]))
 }
 
 // NewConditionKey is NewConditionID in the API's form. rule must be registered.

@@ -11,19 +11,23 @@ import (
 
 // FormatObjectName returns "acme-prod/train-4".
 func FormatObjectName(object api.Holder) string {
-	name := cmp.Or(object.Name, object.Pod, object.Claim)
-	if object.Namespace == "" {
-		return name
+	return string(appendObjectName(make([]byte, 0, typicalChangeBytes), &object))
+}
+
+func appendObjectName(buffer []byte, object *api.Holder) []byte {
+	if object.Namespace != "" {
+		buffer = appendTexts(buffer, object.Namespace, "/")
 	}
-	return object.Namespace + "/" + name
+	return append(buffer, cmp.Or(object.Name, object.Pod, object.Claim)...)
 }
 
 // FormatObject returns "pod acme-prod/train-4".
 func FormatObject(object api.Holder) string {
+	noun := "claim "
 	if object.Pod != "" {
-		return "pod " + FormatObjectName(object)
+		noun = "pod "
 	}
-	return "claim " + FormatObjectName(object)
+	return string(appendObjectName(append(make([]byte, 0, typicalChangeBytes), noun...), &object))
 }
 
 // FormatDefinition names a policy, a namespace or a quota.
@@ -76,30 +80,44 @@ func addTenants(evidence *api.Evidence, names []string) string {
 
 // DescribeBinding sets the Change of an action that bound pod to node. amount may be empty.
 func DescribeBinding(evidence *api.Evidence, pod api.Holder, amount, node string) {
-	describePlacement(evidence, pod, "bound "+FormatObjectName(pod)+formatOptional(amount)+" to "+node)
+	change := appendObjectName(append(make([]byte, 0, typicalChangeBytes), "bound "...), &pod)
+	describePlacement(evidence, &pod, appendTexts(appendOptional(change, amount), " to ", node))
 }
 
 // DescribeAllocation sets the Change of an action that gave a device to claim. amount may be empty.
 func DescribeAllocation(evidence *api.Evidence, claim api.Holder, amount string) {
-	describePlacement(evidence, claim, "gave "+claim.Device+formatOptional(amount)+" to "+FormatObjectName(claim))
+	change := appendOptional(appendTexts(make([]byte, 0, typicalChangeBytes), "gave ", claim.Device), amount)
+	describePlacement(evidence, &claim, appendObjectName(append(change, " to "...), &claim))
 }
 
 // DescribePublication sets the Change of an action that published a device which claim has. amount may be empty.
 func DescribePublication(evidence *api.Evidence, claim api.Holder, amount string) {
-	describePlacement(evidence, claim, "published "+claim.Device+formatOptional(amount)+", which is allocated to "+FormatObjectName(claim))
+	change := appendOptional(appendTexts(make([]byte, 0, typicalChangeBytes), "published ", claim.Device), amount)
+	describePlacement(evidence, &claim, appendObjectName(append(change, ", which is allocated to "...), &claim))
 }
 
-func formatOptional(amount string) string {
+// typicalChangeBytes is the size of a buffer on the stack, so that each text takes one allocation.
+const typicalChangeBytes = 256
+
+func appendTexts(buffer []byte, texts ...string) []byte {
+	for _, text := range texts {
+		buffer = append(buffer, text...)
+	}
+	return buffer
+}
+
+func appendOptional(buffer []byte, amount string) []byte {
 	if amount == "" {
-		return ""
+		return buffer
 	}
-	return " (" + amount + ")"
+	return appendTexts(buffer, " (", amount, ")")
 }
 
-func describePlacement(evidence *api.Evidence, placed api.Holder, change string) {
-	evidence.Change = change
+func describePlacement(evidence *api.Evidence, placed *api.Holder, change []byte) {
 	if placed.Tenant != "" {
-		evidence.Change += ", tenant " + placed.Tenant
-		evidence.Tenants = append(evidence.Tenants, placed.Tenant)
+		change = appendTexts(change, ", tenant ", placed.Tenant)
+		// The tenants of the subject and the holders follow.
+		evidence.Tenants = append(slices.Grow(evidence.Tenants, len(evidence.Holders)+2), placed.Tenant)
 	}
+	evidence.Change = string(change)
 }

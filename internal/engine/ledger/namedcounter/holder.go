@@ -8,6 +8,7 @@ import (
 
 	"github.com/to-harbor/plimsoll/action"
 	"github.com/to-harbor/plimsoll/api"
+	"github.com/to-harbor/plimsoll/internal/base/invariants"
 	"github.com/to-harbor/plimsoll/internal/engine/ledger/batch"
 	"github.com/to-harbor/plimsoll/internal/engine/ledger/records"
 	"github.com/to-harbor/plimsoll/internal/engine/rules"
@@ -129,6 +130,9 @@ func (b *holderBuffer) decode(id, value string) error {
 	return b.readProvenance(&reader)
 }
 
+// holderHeaderStringCount is the number of strings that readHeader reads.
+const holderHeaderStringCount = 4
+
 // readHeader empties the buffer, reads the fields before the charges, and returns their count.
 func (b *holderBuffer) readHeader(id string, reader *records.Reader) int {
 	b.holder = holder{
@@ -161,6 +165,29 @@ func (b *holderBuffer) readProvenance(reader *records.Reader) error {
 		b.replaceableBitmap = reader.ReadString()
 	}
 	return reader.Finish()
+}
+
+// findAmount is getAmount for a record of a holder of target, which key names. It stores no field, since one item of
+// evidence examines MaxExaminedHolders records.
+func (s *Set) findAmount(target, record handle, key *action.Charge, resource string) (amount int64) {
+	value := s.holders.GetValue(record)
+	if len(value) >= minWideHolderBytes {
+		return s.readHolderOf(target, record, &s.subject).getAmount(key, resource)
+	}
+	reader := records.NewReader(value)
+	reader.ReadStamp()
+	reader.SkipStrings(holderHeaderStringCount)
+	for count := reader.ReadCount(); count > 0 && amount == 0; count-- {
+		family, name := readFamily(&reader), reader.ReadString()
+		if family.HasHolds() {
+			reader.ReadFlag()
+			reader.ReadInteger()
+		} else if charged := reader.FindAmount(resource); family == key.Family && name == key.Counter {
+			amount = charged
+		}
+	}
+	invariants.Assert(!invariants.Enabled || amount == s.readHolder(record, new(holderBuffer)).getAmount(key, resource), "findAmount disagrees with the decoded holder")
+	return amount
 }
 
 // readHolder decodes a record into buffer. The zero handle gives a holder without charges.

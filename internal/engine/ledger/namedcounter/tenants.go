@@ -8,6 +8,7 @@ import (
 
 	"github.com/to-harbor/plimsoll/action"
 	"github.com/to-harbor/plimsoll/api"
+	"github.com/to-harbor/plimsoll/internal/engine/ledger/store"
 )
 
 // tenantIndex has the tenants that charge a counter or one of its descendants, by resource. The empty resource has
@@ -21,11 +22,23 @@ type tenantCount struct {
 	chargeCount int
 }
 
-// appendTenants appends the first api.MaxAlertTenants tenants, by name, that charge a resource of a counter.
+// appendTenants is rules.View.AppendTenants for the tenants that charge a resource of a counter.
 func (s *Set) appendTenants(tenants []string, target handle, resource string) []string {
 	index := s.tenantIndexes[target]
 	if index == nil {
+		unsorted := tenants
+		visitCount := s.visitCharges(target, func(tenant string, charge *action.Charge) {
+			visitResources(tenant, charge, func(charged string) {
+				if charged == resource {
+					unsorted = append(unsorted, strings.Clone(tenant))
+				}
+			})
+		})
+		if visitCount <= minIndexedVisits {
+			return unsorted
+		}
 		index = s.buildTenantIndex(target)
+		store.Put(&s.tenantIndexes, target, index)
 	}
 	for _, counted := range index[resource][:min(len(index[resource]), api.MaxAlertTenants)] {
 		tenants = append(tenants, counted.name)
@@ -35,7 +48,7 @@ func (s *Set) appendTenants(tenants []string, target handle, resource string) []
 
 func (s *Set) buildTenantIndex(target handle) tenantIndex {
 	counts := map[string]map[string]int{}
-	visitCount := s.visitCharges(target, func(tenant string, charge *action.Charge) {
+	s.visitCharges(target, func(tenant string, charge *action.Charge) {
 		visitResources(tenant, charge, func(resource string) {
 			if counts[resource] == nil {
 				counts[resource] = map[string]int{}
@@ -51,16 +64,10 @@ func (s *Set) buildTenantIndex(target handle) tenantIndex {
 		}
 		index[strings.Clone(resource)] = sorted
 	}
-	if visitCount > minIndexedVisits {
-		if s.tenantIndexes == nil {
-			s.tenantIndexes = map[handle]tenantIndex{}
-		}
-		s.tenantIndexes[target] = index
-	}
 	return index
 }
 
-// minIndexedVisits is the number of counters and charges up to which an index is built for each use.
+// minIndexedVisits is the number of counters and charges up to which each use visits them all.
 const minIndexedVisits = 32
 
 // visitCharges visits the charges on a counter and on its descendants. It returns the number of counters and charges.

@@ -48,19 +48,31 @@ func (v *subjectView) FormatName() string {
 	return name
 }
 
-// visitHolders visits those of the newest direct holders that charge the resource, newest first.
-func (v *subjectView) visitHolders(visit func(examined *holder, amount int64)) {
-	key, examinedCount := action.Charge{Family: v.GetFamily(), Counter: v.set.getName(v.target)}, 0
+// chargedHolder is what a holder charges to one resource.
+type chargedHolder struct {
+	record handle
+	amount int64
+}
+
+// appendLargestHolders selects rules.MaxHolders of the newest direct holders that charge the resource, the newest first among equals.
+func (v *subjectView) appendLargestHolders(largest []chargedHolder) []chargedHolder {
+	key, remainingCount := action.Charge{Family: v.GetFamily(), Counter: v.set.getName(v.target)}, MaxExaminedHolders
+	if v.resource == "" {
+		remainingCount = rules.MaxHolders // No holder has an amount of it.
+	}
 	for record := range v.set.holderLinks.All(v.getCounter().holders) {
-		examined := v.set.readHolderOf(v.target, record, &v.set.subject)
-		if amount := examined.getAmount(&key, v.resource); amount > 0 || v.resource == "" {
-			visit(examined, amount)
+		amount, index := v.set.findAmount(v.target, record, &key, v.resource), len(largest)
+		for index > 0 && largest[index-1].amount < amount {
+			index--
 		}
-		examinedCount++
-		if examinedCount == MaxExaminedHolders {
-			return
+		if index < rules.MaxHolders && (amount > 0 || v.resource == "") {
+			largest = slices.Insert(largest[:min(len(largest), rules.MaxHolders-1)], index, chargedHolder{record, amount})
+		}
+		if remainingCount--; remainingCount == 0 {
+			break
 		}
 	}
+	return largest
 }
 
 func (v *subjectView) AppendNodes(nodes []string, _ *rules.Rule) []string {
@@ -83,11 +95,13 @@ func (v *subjectView) AppendTenants(tenants []string) []string {
 // addLargestHolders adds the counter's node, and the largest of the examined holders, the newest first among equals.
 func (v *subjectView) addLargestHolders(evidence *api.Evidence) {
 	evidence.Node = strings.Clone(v.set.getNode(v.target))
-	v.visitHolders(func(examined *holder, amount int64) {
-		if len(evidence.Holders) < rules.MaxHolders || amount > evidence.Holders[rules.MaxHolders-1].Charge {
-			insertHolder(evidence, v.describeHolder(examined, amount))
+	largest := v.appendLargestHolders(make([]chargedHolder, 0, rules.MaxHolders))
+	evidence.Holders = slices.Grow(evidence.Holders, min(len(largest), rules.MaxHolders-len(evidence.Holders)))
+	for _, next := range largest {
+		if len(evidence.Holders) < rules.MaxHolders || next.amount > evidence.Holders[rules.MaxHolders-1].Charge {
+			insertHolder(evidence, v.describeHolder(v.set.readHolderOf(v.target, next.record, &v.set.subject), next.amount))
 		}
-	})
+	}
 }
 
 // insertHolder adds a holder in order of charge, in place of the last if there are rules.MaxHolders.
@@ -250,7 +264,7 @@ func (v *accountView) FormatUsage() string {
 }
 
 func (v *accountView) DescribeUsage(evidence *api.Evidence) {
-	evidence.Counter = &api.CounterUsage{Used: json.Number(v.used.ToBigInt().String()), Limit: v.limit.ClampToInt64(), Unit: v.findUnit()}
+	evidence.Counter = &api.CounterUsage{Used: json.Number(v.used.Format(action.UnitCount)), Limit: v.limit.ClampToInt64(), Unit: v.findUnit()}
 	evidence.HolderCount = int(v.set.accounts.Get(v.account).holderCount)
 	v.describeRaise(evidence)
 	v.addLargestHolders(evidence)

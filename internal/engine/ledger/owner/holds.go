@@ -1,6 +1,8 @@
 package owner
 
 import (
+	"slices"
+
 	"github.com/to-harbor/plimsoll/api"
 	"github.com/to-harbor/plimsoll/internal/base/invariants"
 	"github.com/to-harbor/plimsoll/internal/base/offheap"
@@ -310,9 +312,14 @@ func (v *deviceView) AppendNodes(nodes []string, _ *rules.Rule) []string {
 }
 
 func (v *deviceView) AppendTenants(tenants []string) []string {
+	// appended drops most repetitions, which the caller would have to sort. It starts with router.NoTenant, which has no name.
+	var appended [256]uint32
 	count := 0
 	for slot := range v.state.pools[v.pool].iterateEntries(v.device) {
-		tenants = append(tenants, v.state.directory.GetTenantName(v.state.getEntryTenant(v.pool, slot)))
+		index := v.state.getEntryTenant(v.pool, slot)
+		if last := &appended[index%uint32(len(appended))]; *last != index {
+			*last, tenants = index, append(tenants, v.state.directory.GetTenantName(index))
+		}
 		count++
 		if count == api.MaxAlertTenants {
 			return append(tenants, v.state.directory.GetTenantName(v.state.getEntryTenant(v.pool, v.getNewestEntry())))
@@ -350,6 +357,7 @@ func (v *deviceView) DescribeHolds(evidence *api.Evidence) {
 	evidence.Node = target.node.String()
 	evidence.HolderCount = int(v.device.holdCount)
 	evidence.Republishes = v.state.listDeviceRepublishes(v.pool, v.index)
+	evidence.Holders = slices.Grow(evidence.Holders, min(evidence.HolderCount, rules.MaxHolders))
 	for slot := range target.iterateEntries(v.device) {
 		evidence.Holders = append(evidence.Holders, v.state.describeEntry(v.pool, slot))
 		if len(evidence.Holders) == rules.MaxHolders {

@@ -134,10 +134,32 @@ func (r *Reader) ReadFlag() bool { return r.ReadInteger() != 0 }
 
 // ReadString reads one text of WriteStrings.
 func (r *Reader) ReadString() string {
-	length := r.ReadCount()
-	text := r.rest[:length]
-	r.rest = r.rest[length:]
+	start, length := 1, 0
+	if rest := r.rest; rest != "" && int(rest[0]) < min(len(rest), 0x80) { // The length has one byte.
+		length = int(rest[0])
+	} else {
+		start, length = 0, r.ReadCount()
+	}
+	text := r.rest[start : start+length]
+	r.rest = r.rest[start+length:]
 	return text
+}
+
+// SkipStrings reads count texts of WriteStrings.
+func (r *Reader) SkipStrings(count int) {
+	for range count {
+		r.ReadString()
+	}
+}
+
+// FindAmount reads what WriteAmounts wrote, and returns the amount called name, or 0.
+func (r *Reader) FindAmount(name string) (found int64) {
+	for range r.ReadCount() {
+		if readName, value := r.ReadString(), r.ReadInteger(); readName == name {
+			found = value
+		}
+	}
+	return found
 }
 
 // ReadList reads what WriteList wrote.

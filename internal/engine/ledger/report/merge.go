@@ -41,8 +41,8 @@ type step struct {
 
 // Merge appends the results of the batch to output, and resets the reporters.
 func (t *Tracker) Merge(reporters []*Reporter, header Header, output *Output) {
-	var events []*event
-	var summaries []*summary
+	// Most batches have few results, whose lists stay on the stack.
+	events, summaries := make([]*event, 0, 32), make([]*summary, 0, 16)
 	var adoptions, unchecked []uint32
 	for _, reporter := range reporters {
 		for index := range reporter.events {

@@ -85,14 +85,16 @@ func newTenantBuffer(subjectTenant string, view rules.View) *tenantBuffer {
 
 // compact keeps the first api.MaxAlertTenants of the distinct names, either in b.sorted or in b.names.
 func (b *tenantBuffer) compact() {
-	b.names = slices.DeleteFunc(slices.Compact(b.names), func(name string) bool {
-		index, isListed := slices.BinarySearch(b.sorted, name)
-		return isListed || name == "" || index == api.MaxAlertTenants
-	})
-	if len(b.names) == 0 {
-		return
+	if len(b.sorted) > 0 {
+		b.names = slices.DeleteFunc(slices.Compact(b.names), func(name string) bool {
+			index, isListed := slices.BinarySearch(b.sorted, name)
+			return isListed || name == "" || index == api.MaxAlertTenants
+		})
+		if len(b.names) == 0 {
+			return
+		}
+		b.names, b.sorted = slices.Insert(b.names, 0, b.sorted...), nil
 	}
-	b.names, b.sorted = slices.Insert(b.names, 0, b.sorted...), nil
 	length := copy(b.names, limitTenants(b.names))
 	clear(b.names[length:])
 	b.names = b.names[:length]

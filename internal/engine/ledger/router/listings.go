@@ -123,7 +123,9 @@ func (r *Router) removeListings(pod store.Handle) {
 
 func (r *Router) removeListing(handle store.Handle) {
 	if removed := r.getListing(handle); removed.mask != 0 {
-		report.Remove[rules.ListingView](&r.work.Reporter, listingChecks, &listingView{r, removed}, removed.mask)
+		view := &r.work.views.listing
+		*view = listingView{r, removed}
+		report.Remove[rules.ListingView](&r.work.Reporter, listingChecks, view, removed.mask)
 	}
 	r.unlinkListing(handle)
 }

@@ -125,7 +125,9 @@ func (r *Router) evaluateRelease(view *releasedClaimView) {
 // endRelease removes claim from Router.releasedClaims, if it is there.
 func (r *Router) endRelease(claim store.Handle) {
 	if state, isReleased := r.releasedClaims[claim]; isReleased {
-		report.Remove[rules.ReleasedClaimView](&r.work.Reporter, releasedClaimChecks, r.newReleasedClaimView(claim), state.mask)
+		view := &r.work.views.releasedClaim
+		*view = *r.newReleasedClaimView(claim)
+		report.Remove[rules.ReleasedClaimView](&r.work.Reporter, releasedClaimChecks, view, state.mask)
 		r.byteCount -= state.required.countBytes()
 		delete(r.releasedClaims, claim)
 	}
