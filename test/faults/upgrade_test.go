@@ -13,7 +13,7 @@ import (
 // nextRelease turns this source into a later release: it has a new feature version, and words every alert differently.
 var nextRelease = []substitution{
 	{"internal/engine/cluster/cluster.go", "MaxFeatureVersion = ", "MaxFeatureVersion = 1 + "},
-	{"internal/engine/cluster/result.go", "d.Alerts = append(d.Alerts, output.Alerts...)", `for _, alert := range output.Alerts {
+	{"internal/engine/cluster/result.go", "d.Alerts = appendOrTake(d.Alerts, output.Alerts)", `for _, alert := range output.Alerts {
 		alert.Summary = nextReleasePrefix + strings.TrimPrefix(alert.Summary, nextReleasePrefix)
 		d.Alerts = append(d.Alerts, alert)
 	}`},

@@ -228,7 +228,6 @@ func (c *Cluster) RunSteps(maxBytes int) ([]Result, error) { return c.AppendStep
 
 // AppendSteps is RunSteps, but appends to results.
 func (c *Cluster) AppendSteps(results []Result, maxBytes int) (_ []Result, err error) {
-	c.prefetchState()
 	allowsLargeSteps, initialCount := c.IsNextStepLarge(), len(results)
 	for c.HasWork() && (len(results) == initialCount || maxBytes > 0 && (allowsLargeSteps || !c.IsNextStepLarge())) {
 		if c.exceedsGrowthLimit() {

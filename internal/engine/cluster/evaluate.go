@@ -90,6 +90,7 @@ func (c *Cluster) updateLedger(outcome *Outcome) error {
 	}
 	decided := EpochOutcome{Cluster: c.LedgerEpoch}
 	failure := c.recoverPanic(c.LedgerEpoch, func() {
+		c.prefetchState()
 		c.configureLedger(&decided)
 		decided.addLedgerOutput(c.ledger.Apply(nil, c.state.Clock))
 		c.reportLedger(&decided)

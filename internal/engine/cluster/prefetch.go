@@ -10,8 +10,9 @@ var prefetchers = sync.Pool{New: func() any { return new(store.Prefetcher) }}
 
 // prefetchState starts to load what every step reads. A small cluster's state has left the CPU cache since its last
 // step, whose few actions would otherwise wait for one line after another (journal/alert-evaluation.md).
+// It reads the ledger, so it requires hasCurrentLedger and recoverPanic.
 func (c *Cluster) prefetchState() {
-	if c.ledger == nil || len(c.epochs) == 0 {
+	if len(c.epochs) == 0 {
 		return
 	}
 	p, newest := prefetchers.Get().(*store.Prefetcher), c.epochs[len(c.epochs)-1]
