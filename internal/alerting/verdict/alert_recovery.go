@@ -94,7 +94,7 @@ func (s *Store) applyRecovery(part *transferPart) error {
 		return err
 	}
 	return s.update(func() error {
-		entries, err := s.encodeAlerts(alerts, part.Recovery.RaisedAt)
+		entries, err := s.numberAlerts(alerts, part.Recovery.RaisedAt, nil)
 		if err != nil {
 			return err
 		}

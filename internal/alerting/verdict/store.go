@@ -66,12 +66,11 @@ type state struct {
 	Copies map[string]alertCopies `json:"copies,omitempty"`
 }
 
-// Store holds verdicts and alerts. Apply, Append, Dispute, ApplyTransferPart, SetRetention, Freeze, WriteBlocks and
-// HasUnwrittenBlocks must not be called concurrently with each other.
+// Store holds verdicts and alerts. Apply, Append, AppendPrepared, Dispute, ApplyTransferPart, SetRetention, Freeze,
+// WriteBlocks and HasUnwrittenBlocks must not be called concurrently with each other.
 type Store struct {
 	options Options
 	store   *kv.Store
-	encoder entryEncoder
 	// unwrittenBlocks has the newest full blocks of the feed, oldest first.
 	unwrittenBlocks []*unwrittenBlock
 
@@ -202,6 +201,11 @@ func (s *Store) Apply(result *cluster.Result, committedAt time.Time) (alerts []a
 // Append adds a committed result. It sets the Seq and RaisedAt of its alerts, and removes from it the verdicts that a
 // disputed window has already. The caller must not modify result afterwards. CheckFetched must have accepted it.
 func (s *Store) Append(result *cluster.Result, committedAt time.Time) error {
+	return s.AppendPrepared(&PreparedResult{Result: result, CommittedAt: committedAt})
+}
+
+// AppendPrepared is Append for a result that Prepare may have got.
+func (s *Store) AppendPrepared(result *PreparedResult) error {
 	err := s.update(func() error {
 		change := result.Outcome.Lifecycle
 		if change != nil && change.Kind == cluster.Delete {
@@ -217,11 +221,11 @@ func (s *Store) Append(result *cluster.Result, committedAt time.Time) error {
 			if change != nil && change.Kind == cluster.Adopt {
 				s.ensureEpoch(outcome.Cluster).AdoptedVersion = outcome.State.End
 			}
-			if err := s.applyOutcome(outcome, committedAt); err != nil {
+			if err := s.applyOutcome(outcome, result.CommittedAt, result.takeEntries(index)); err != nil {
 				return err
 			}
 		}
-		if err := s.enforceRetention(committedAt); err != nil {
+		if err := s.enforceRetention(result.CommittedAt); err != nil {
 			return err
 		}
 		if change != nil && (change.Kind == cluster.Delete || change.Kind == cluster.Adopt) {
@@ -235,7 +239,7 @@ func (s *Store) Append(result *cluster.Result, committedAt time.Time) error {
 	return nil
 }
 
-func (s *Store) applyOutcome(outcome *cluster.EpochOutcome, committedAt time.Time) error {
+func (s *Store) applyOutcome(outcome *cluster.EpochOutcome, committedAt time.Time, prepared []feedEntry) error {
 	c := s.ensureEpoch(outcome.Cluster)
 	if err := c.removeRepeatedVerdicts(outcome); err != nil {
 		return err
@@ -244,7 +248,7 @@ func (s *Store) applyOutcome(outcome *cluster.EpochOutcome, committedAt time.Tim
 		return err
 	}
 	firstSeq := s.state.Feed.LastSeq + 1
-	entries, err := s.encodeAlerts(outcome.Alerts, committedAt)
+	entries, err := s.numberAlerts(outcome.Alerts, committedAt, prepared)
 	if err != nil {
 		return err
 	}
@@ -267,18 +271,6 @@ func (s *Store) applyOutcome(outcome *cluster.EpochOutcome, committedAt time.Tim
 	}
 	s.publishSummary(c)
 	return nil
-}
-
-// encodeAlerts numbers alerts as the next ones of the feed, sets their time and generation, and encodes them.
-func (s *Store) encodeAlerts(alerts []api.Alert, raisedAt time.Time) (entries []feedEntry, err error) {
-	f := &s.state.Feed
-	entries = make([]feedEntry, len(alerts))
-	for index := 0; err == nil && index < len(alerts); index++ {
-		alert := &alerts[index]
-		alert.Seq, alert.RaisedAt, alert.Generation = f.LastSeq+1+uint64(index), raisedAt.UTC(), f.getGeneration()
-		entries[index], err = s.encoder.encodeAlert(alert)
-	}
-	return entries, err
 }
 
 func (s *Store) ensureEpoch(name string) *epoch {

@@ -157,7 +157,7 @@ func (p *Pipeline) applyControlEntry(entry decodedEntry, accepted []control.Effe
 func (p *Pipeline) publish(accepted []control.Effects, byteCount int) {
 	c := &p.control
 	index, settings, revision := c.appliedIndex, c.state.Config, c.state.Revision
-	decode := newResultDecoder(accepted)
+	decode := p.publisher.newResultDecoder(accepted)
 	// An idle publisher decodes by itself, since on a busy host it would wait longer for another thread to get a core.
 	if byteCount >= minStagedBytes && c.publishingTasks > c.observingCount {
 		go func() { _, _ = decode() }()

@@ -17,6 +17,9 @@ import (
 	"github.com/to-harbor/plimsoll/internal/engine/cluster"
 )
 
+// maxPreparedBytes bounds the lines of the feed that are encoded ahead for a run of entries. A usual storm has 3.2 times readBytes.
+const maxPreparedBytes = 4 << 20
+
 // StateMachine is replicated state that another package keeps on top of the control log. Its methods are called
 // serially, in control log order, and must be deterministic. A time is that of the entry, and can step back.
 type StateMachine interface {
@@ -58,7 +61,7 @@ type publication struct {
 // pendingEntry is the part of a control entry that is not published yet.
 type pendingEntry struct {
 	effects *control.Effects
-	results []*cluster.Result
+	results []verdict.PreparedResult
 }
 
 // publisher applies what the control log has accepted. It is used on Workers.Publish only.
@@ -85,7 +88,7 @@ func newPublisher(store *verdict.Store, machines map[string]StateMachine) *publi
 
 // applyAll publishes what is pending, and then the effects of consecutive entries, whose results decode returns. It adds
 // the second stage to trailing. The outcomes in published are complete after that.
-func (p *publisher) applyAll(entries []control.Effects, decode func() ([]*cluster.Result, error), published *publication, trailing *trailingCalls) error {
+func (p *publisher) applyAll(entries []control.Effects, decode resultDecoder, published *publication, trailing *trailingCalls) error {
 	p.trailing = trailing
 	defer func() { p.trailing = nil }()
 	results, err := decode()
@@ -110,9 +113,13 @@ func (p *publisher) applyAll(entries []control.Effects, decode func() ([]*cluste
 	return nil
 }
 
-// newResultDecoder returns a function that returns the results of all entries, in order. Its first caller decodes them.
-func newResultDecoder(entries []control.Effects) func() ([]*cluster.Result, error) {
-	return sync.OnceValues(func() (results []*cluster.Result, err error) {
+// resultDecoder returns the results of a run of entries, in order. Its first caller does the work.
+type resultDecoder func() ([]verdict.PreparedResult, error)
+
+// newResultDecoder is safe for concurrent use.
+func (p *publisher) newResultDecoder(entries []control.Effects) resultDecoder {
+	return sync.OnceValues(func() (results []verdict.PreparedResult, err error) {
+		var preparedBytes int64
 		for index := range entries {
 			results = slices.Grow(results, len(entries[index].Results))
 			for resultIndex := range entries[index].Results {
@@ -121,7 +128,9 @@ func newResultDecoder(entries []control.Effects) func() ([]*cluster.Result, erro
 				if err != nil {
 					return nil, fmt.Errorf("decode step %d of cluster %s: %w", accepted.To.Step, accepted.Name, err)
 				}
-				results = append(results, result)
+				if results = append(results, verdict.PreparedResult{Result: result, CommittedAt: entries[index].Time}); preparedBytes < maxPreparedBytes {
+					preparedBytes += p.store.Prepare(&results[len(results)-1])
+				}
 			}
 		}
 		return results, nil
@@ -132,14 +141,14 @@ func newResultDecoder(entries []control.Effects) func() ([]*cluster.Result, erro
 func (p *publisher) apply(entry *pendingEntry, published *publication) error {
 	effects := entry.effects
 	for ; len(entry.results) > 0; entry.results = entry.results[1:] {
-		result := entry.results[0]
+		result := entry.results[0].Result
 		if err := p.store.CheckFetched(result, false); err != nil {
 			return err
 		}
 		if err := p.store.StartFirstGeneration(effects.Time); err != nil {
 			return err
 		}
-		if err := p.applyResult(result, effects.Time); err != nil {
+		if err := p.applyResult(&entry.results[0]); err != nil {
 			return fmt.Errorf("publish step %d of cluster %s: %w", result.To.Step, result.Name, err)
 		}
 		published.results = append(published.results, result)
@@ -209,10 +218,11 @@ func (p *publisher) applyCommand(command *control.Command, at time.Time, setReje
 	return nil
 }
 
-func (p *publisher) applyResult(result *cluster.Result, at time.Time) error {
-	if err := p.store.Append(result, at); err != nil {
+func (p *publisher) applyResult(prepared *verdict.PreparedResult) error {
+	if err := p.store.AppendPrepared(prepared); err != nil {
 		return err
 	}
+	result, at := prepared.Result, prepared.CommittedAt
 	for _, observer := range p.observers {
 		p.trailing.callMachine(observer, func() { observer.ApplyResult(result, at) })
 	}
@@ -251,7 +261,7 @@ func (p *publisher) applyDispute(dispute *control.Dispute, at time.Time) (*clust
 			p.trailing.callMachine(observer, func() { observer.ApplyDispute(disputed.Cluster, window, at) })
 		}
 	}
-	return correction, p.applyResult(correction, at)
+	return correction, p.applyResult(&verdict.PreparedResult{Result: correction, CommittedAt: at})
 }
 
 // FreezeMachines returns a function that encodes the current state of each state machine.

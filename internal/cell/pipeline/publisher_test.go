@@ -63,7 +63,8 @@ func TestTrailingObserverGetsEveryCallInLogOrderInTheSecondStage(t *testing.T) {
 	var published publication
 	var trailing trailingCalls
 	machines := map[string]StateMachine{"m": observer, "other": immediate}
-	require.NoError(t, newPublisher(store, machines).applyAll(entries, newResultDecoder(entries), &published, &trailing))
+	tested := newPublisher(store, machines)
+	require.NoError(t, tested.applyAll(entries, tested.newResultDecoder(entries), &published, &trailing))
 	encode := freezeInStages(machines, &trailing)
 	require.Len(t, immediate.calls, len(expected)-1)
 	require.Empty(t, observer.calls)
