@@ -9,6 +9,7 @@ Each top-level file records one design decision: the problem, every attempt with
 - [The vocabulary for GPU clouds](action-vocabulary.md)
 - [Kubernetes agent: memory](agent-memory.md)
 - [What an alert costs in a step](alert-evaluation.md)
+- [What an alert costs every node](alert-cost.md)
 - [Alert storms](alert-storms.md)
 - [The archive](archive.md)
 - [Order and time in the archive](archive-time.md)
