@@ -18,12 +18,6 @@ func TestOpenBugs(t *testing.T) {
 				`"put_node":{"name":"m","capacity":{"cpu":9000},"units":{"cpu":"milli"}}`, `"put_quota":{"tenant":"acme","limits":{"cpu":4000},"units":{"cpu":"milli"}}`)
 			return s.applyAction(formatTenantBind("b", "m", 3000, false)).Rules != nil
 		},
-		"a resource without a unit is withdrawn, and returns in a finer one": func(s *script) bool {
-			s.requireSafe(`"put_node":{"name":"n","capacity":{"cpu":4}}`, formatBind("a", "n", 3))
-			s.applyAction(`"put_node":{"name":"n"}`)
-			s.requireSafe(formatNodeInUnit(4, "milli"))
-			return s.applyAction(formatBind("b", "n", 3000)).Rules != nil
-		},
 		"a limit is raised while its baseline is clamped": func(s *script) bool {
 			formatPool := func(limit int64, unit string) string {
 				return fmt.Sprintf(`"put_pool":{"name":"gpu","units":{"m":%q},"devices":[{"name":"d0","shareable":true,"capacity":{"m":%d}}]}`, unit, limit)

@@ -165,3 +165,18 @@ func TestChargesFollowUnitAcrossWithdrawal(t *testing.T) {
 		}
 	}
 }
+
+func TestWithdrawnResourceWithoutAUnitIsComparedWithItsLastLimit(t *testing.T) {
+	// A limit that keeps its number only states the unit that the requests always had.
+	for returnedLimit, freeAmount := range map[int64]int64{4000: 1000, 4: 1} {
+		s := newScript(t)
+		s.requireSafe(`"put_node":{"name":"n","capacity":{"cpu":4}}`, formatBind("a", "n", 3))
+		s.requireRules(`"put_node":{"name":"n"}`, api.RuleCapacityShrunk)
+		s.requireSafe(`"put_node":{"name":"n","capacity":{"disk":1}}`)
+		byteCount := s.CountBytes()
+		s.reloadLedger()
+		require.Equal(t, byteCount, s.CountBytes())
+		s.requireSafe(fmt.Sprintf(`"put_node":{"name":"n","capacity":{"cpu":%d},"units":{"cpu":"milli"}}`, returnedLimit), formatBind("b", "n", freeAmount))
+		s.requireRules(formatBind("c", "n", 1), api.RuleNodeOvercommit)
+	}
+}

@@ -53,4 +53,5 @@ const (
 	TagStepwiseRename
 	TagInheritedCharge
 	TagProvisionalPool
+	TagWithdrawnLimits
 )

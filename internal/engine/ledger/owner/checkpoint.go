@@ -44,7 +44,7 @@ func (s *State) Freeze() *Frozen {
 	return frozen
 }
 
-// WriteMarks writes the foreign writes of nodes and pools, the replacements of nodes, and the unchecked requests.
+// WriteMarks writes the foreign writes of nodes and pools, the replacements and withdrawn limits of nodes, and the unchecked requests.
 func (f *Frozen) WriteMarks(w *format.Writer, names *router.Frozen) {
 	compareScopes := func(a, b counter.Scope) int {
 		return cmp.Or(cmp.Compare(a.Kind, b.Kind), cmp.Compare(a.Target, b.Target))
@@ -59,6 +59,7 @@ func (f *Frozen) WriteMarks(w *format.Writer, names *router.Frozen) {
 		w.WriteStrings(f.foreignWrites[scope].owner)
 	}
 	f.writeReplacements(w, names)
+	f.writeWithdrawnLimits(w, names)
 	slices.SortFunc(f.uncheckedPods, func(a, b uncheckedPod) int { return cmp.Compare(a.handle, b.handle) })
 	for _, pod := range f.uncheckedPods {
 		id := names.GetPodID(pod.handle)
@@ -229,6 +230,8 @@ func (l *Loader) ReadRecord(tag format.Tag) bool {
 		l.readForeignWrite()
 	case format.TagReplacedNode:
 		l.readReplacement()
+	case format.TagWithdrawnLimits:
+		l.readWithdrawnLimits()
 	case format.TagUncheckedRequest:
 		l.readUncheckedRequest()
 	default:

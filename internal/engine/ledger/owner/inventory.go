@@ -39,6 +39,8 @@ type node struct {
 type nodeDefinition struct {
 	uid      offheap.Text
 	capacity packedText
+	// withdrawn has the last limits of the resources without a unit that were in use when a put_node omitted them.
+	withdrawn packedText
 	// retained is empty, or a list that records.Writer has written.
 	retained      offheap.Text
 	labels, units store.Labels

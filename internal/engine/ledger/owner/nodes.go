@@ -126,6 +126,7 @@ func (w *Worker) putNode(index uint32, body *action.PutNode) {
 		w.counterUpdater.ConvertCounters(scope, &target.counters, changes) // the router converts the pods next
 	}
 	target.isKnown, target.awaitsLimits = true, false
+	w.keepWithdrawnLimits(target, body)
 	w.setNodeDefinition(&target.definition, body, router.CountDefinitionBytes(body))
 	w.counterUpdater.PublishLimits(scope, &target.counters, body.Capacity)
 	w.setDedication(scope, &target.tenant, body.Tenant)
@@ -162,6 +163,7 @@ func (w *Worker) forgetNodes() {
 			w.counterUpdater.ForgetCounters(getNodeScope(index), &target.counters)
 			w.removeForeignWrite(getNodeScope(index))
 			w.setNodeDefinition(&target.definition, &action.PutNode{}, 0)
+			w.setWithdrawnLimits(&target.definition, "")
 			w.setDedication(getNodeScope(index), &target.tenant, "")
 			target.isKnown = false
 			target.isDeleted = false

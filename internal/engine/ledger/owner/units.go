@@ -112,7 +112,7 @@ func (s *State) findNodeUnitChanges(index uint32, body *action.PutNode) amount.U
 	if stored.units.Equal(body.Units) || !s.context.Settings.Has(feature.UnitConversion) {
 		return nil
 	}
-	return amount.FindUnitChanges(stored.capacity.get().Unpack(), stored.units.Unpack(), body.Capacity, body.Units)
+	return amount.FindUnitChanges(stored.listLastLimits(), stored.units.Unpack(), body.Capacity, body.Units)
 }
 
 // ListConvertedPods returns the changes of unit that body makes to a node and, if there are any, its pods. Every message must
