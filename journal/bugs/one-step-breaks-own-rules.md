@@ -18,8 +18,10 @@ whose cluster then waited for good.
 A snapshot and a rebuild spend the budget in the order of the keys, because the order of the records differs between nodes. A loaded ledger lists exactly the stored conditions, so the file's format is unchanged.
 
 **A log of feature version 3** has digests that cover the keys of the conditions, so it lists them all. A snapshot there that at least doubles its ledger is first evaluated in a ledger of its own, and waits until
-twice the size of its conditions is free. That stops one cluster instead of the cell. Any other action of such a log is still unbounded.
+three times the size of its conditions is free. That stops one cluster instead of the cell: on a directory on which release 0.3.0 was killed at 768 MiB, the node peaked at 183 MiB and checked
+another cluster. With a limit of 6 GiB it took the step, at a peak of 2,640 MiB for 716 MiB of ledger. Any other action of such a log is still unbounded.
 
 **Tests.** `TestOneStepThatBreaksOwnRulesStaysWithinTheMemoryLimit`, `TestSnapshotOfAnEarlierFeatureVersionWaitsForTheMemoryOfItsFindings`; `TestUnlistedFindingsChangeNoVerdict` compares random histories under random limits with an unlimited ledger, and with one that is restored.
 
-**Cost.** The ledger above has 1.3 MB. A process with 30 rules and a snapshot of 200,000 pods was killed at 768 MiB before, and now peaks at 309 MiB. A snapshot or a rebuild evaluates each newly broken subject twice. A ledger without own rules does no further work.
+**Cost.** The ledger above has 1.3 MB. A process with 30 rules and a snapshot of 200,000 pods was killed at 768 MiB before, and now peaks at 309 MiB.
+Three nodes with 150,000 pods, a label that broke 30 rules on each, and a restart of each node peaked at 321 MiB, with equal digests. A snapshot or a rebuild evaluates each newly broken subject twice. A ledger without own rules does no further work.

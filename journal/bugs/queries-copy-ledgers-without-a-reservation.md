@@ -11,4 +11,5 @@ A query about the present that has no room reads the live ledger, so it is never
 
 **Tests.** `TestQueriesCopyOnlyLedgersThatFitInMemory`, `TestCopiesBeyondTheirQuarterCountAgainstAdmission`.
 
-**Cost.** A cluster whose ledger has over three eighths of the limit cannot be replayed on that node.
+**Cost.** A cluster whose ledger has over three eighths of the limit cannot be replayed on that node. With 162 MiB of ledger under a limit of 360 MiB, the present holders took 0.2 s
+at a peak of 186 MiB, and a past version got 429. Before, both were answered, in 8 and 4 s, at a peak of 321 MiB. Those are single runs on a busy machine.

@@ -10,7 +10,7 @@ import (
 // change the digests of such a log, so the step waits for its memory as that of a configuration does.
 
 // snapshotPeakFactor relates the memory of a snapshot's step to the size of its conditions. Their events take the rest.
-const snapshotPeakFactor = 2
+const snapshotPeakFactor = 3
 
 // measuredSnapshot is the memory that the own rules of configure need for the snapshot id.
 type measuredSnapshot struct {
