@@ -21,3 +21,8 @@ The generator also reported only its longest delay, and only that of generation,
 
 Pregenerated, that load is 59 GB. Generated on the way, it takes 3.8 of the generator's 8 cores and allocates 0.38 GiB a second, so `ten-times-long` collects garbage every 80 s.
 In a run of 70 s the generator was 17 ms late at p99, against 4 ms when pregenerated. Busy clusters all generated their chunks at the same instant, so each now has its own phase, and yields after every interval.
+
+## A late generator stayed late
+
+On generators of 4 vCPUs at 100,000 actions/s, one collection or stolen second raised the CPU use from 1.6 to 3.1 cores for good, and the delay grew to 55 s.
+A cluster that was behind sent each interval of 5 ms as soon as it was generated, so the paced cell got ten times the batches. It now keeps the cell's interval then too.

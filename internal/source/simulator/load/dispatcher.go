@@ -80,7 +80,8 @@ func (d *dispatcher) dispatchRequests(ctx context.Context, flush <-chan struct{}
 		for _, body := range next.bodies {
 			d.addOverdueBody(ctx, body)
 		}
-		if len(d.stream.intervals) == 0 {
+		// A generator that is behind keeps the batch interval too. More requests would slow it further.
+		if len(d.stream.intervals) == 0 && d.waitForBatchInterval(time.Now().Add(heartbeatInterval)) && len(d.stream.intervals) == 0 {
 			d.sendOverdueBody(ctx)
 		}
 		d.lastVersion, receiveStart = next.lastVersion, time.Now()
