@@ -13,9 +13,11 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/to-harbor/plimsoll/action"
 	"github.com/to-harbor/plimsoll/api"
 	"github.com/to-harbor/plimsoll/client"
 	"github.com/to-harbor/plimsoll/internal/alerting/display"
+	"github.com/to-harbor/plimsoll/internal/engine/cluster"
 	"github.com/to-harbor/plimsoll/internal/response"
 )
 
@@ -48,6 +50,9 @@ func buildReport(command *cobra.Command, flags *clientFlags, cell *client.Client
 	reader := incidentReader{command: command, flags: flags, cell: cell, incident: incident, builder: response.NewReportBuilder(&incident)}
 	if !reader.builder.IsComplete() {
 		err = reader.readIncident()
+	}
+	if err == nil && !reader.builder.IsComplete() {
+		err = reader.readLaterEpochs()
 	}
 	return reader.builder.Finish(), err
 }
@@ -97,6 +102,35 @@ func (r *incidentReader) readIncident() error {
 		return nil
 	}
 	return err
+}
+
+// readLaterEpochs follows the conditions that stand at the end of the incident's epoch, as far as the owner has the history.
+func (r *incidentReader) readLaterEpochs() error {
+	name, _ := action.SplitEpoch(r.incident.Cluster)
+	status, err := r.cell.ClusterStatus(r.command.Context(), name)
+	if err != nil {
+		return nil //nolint:nilerr // The report states that a condition still stood.
+	}
+	slices.SortFunc(status.Clusters, func(a, b api.ClusterStatus) int { return cluster.CompareEpochs(a.Cluster, b.Cluster) })
+	for _, epoch := range status.Clusters {
+		if cluster.CompareEpochs(epoch.Cluster, r.incident.Cluster) <= 0 || epoch.CheckedVersion == 0 {
+			continue
+		}
+		exported, err := r.cell.DownloadExport(r.command.Context(), epoch.Cluster, 0, math.MaxInt64)
+		if isUnavailable(err) {
+			return nil
+		}
+		if err != nil {
+			return fmt.Errorf("export the actions of cluster %s: %w", epoch.Cluster, err)
+		}
+		if !r.builder.StartEpoch(epoch.Cluster) {
+			return exported.Close()
+		}
+		if err := r.replayExport(exported); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // replayOwnerExport replays the history of the cluster's cell from the version from, or all of it for 0.

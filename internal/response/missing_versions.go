@@ -14,7 +14,7 @@ import (
 // AddAlert takes an alert for the case that no replay has its action. It ignores those of other incidents, and accepts
 // any order and duplicates.
 func (b *ReportBuilder) AddAlert(alert api.Alert) {
-	isInRange := alert.Cluster == b.incident.Cluster && b.firstVersion <= alert.Version && alert.Version <= b.lastVersion
+	isInRange := alert.Cluster == b.epoch && b.firstVersion <= alert.Version && alert.Version <= b.lastVersion
 	if isInRange && slices.ContainsFunc(alert.Evidence, func(evidence api.Evidence) bool { return b.scopes.contains(&evidence) }) {
 		b.pendingAlerts = append(b.pendingAlerts, alert)
 	}
@@ -30,7 +30,11 @@ func (b *ReportBuilder) skipVersions(lastVersion int64) {
 			continue
 		}
 		event := Event{Time: cmp.Or(alert.Time, alert.RaisedAt).UTC(), Action: alert.ID, Kind: alert.Kind, Actor: alert.Actor}
-		for _, evidence := range b.selectEvidence(alert) {
+		selected := b.selectEvidence(alert)
+		if len(listOmittedRules(alert, selected)) > 0 {
+			b.addLimitation(omittedSubjectsText)
+		}
+		for _, evidence := range selected {
 			// An alert lists only the largest holders, so one that it omits has not ended.
 			b.openExposures(b.recordAlert(getConditionKey(&evidence), event, &evidence, &evidence), event, &evidence)
 		}
@@ -62,7 +66,7 @@ func (b *ReportBuilder) boundEndedExposures(resumed *ledger.Ledger, endedBy time
 
 // finishConditions handles the versions after the last replay, and states what the missing versions leave unknown.
 func (b *ReportBuilder) finishConditions() {
-	lastReplayed := action.FormatID(b.incident.Cluster, b.nextVersion-1)
+	lastReplayed := action.FormatID(b.epoch, b.nextVersion-1)
 	switch {
 	case b.isComplete:
 	case !b.HasReplayed():
@@ -86,7 +90,25 @@ func (b *ReportBuilder) finishConditions() {
 			exposure.EndedBy = resolvedAt
 		}
 		_, hasAlert := b.alertVersions[version]
-		exposure.IsRoleUnknown = !hasAlert && len(b.alertVersions) < b.incident.AlertCount && version <= b.lastVersion &&
-			slices.ContainsFunc(b.missingVersions, func(missing api.VersionRange) bool { return missing.From <= version && version <= missing.To })
+		exposure.IsRoleUnknown = !hasAlert && !exposure.IsOffender && b.countAlerts() < b.incident.AlertCount && version <= b.lastVersion && b.isMissing(version)
 	}
+}
+
+func (b *ReportBuilder) isMissing(version int64) bool {
+	return slices.ContainsFunc(b.missingVersions, func(missing api.VersionRange) bool { return missing.From <= version && version <= missing.To })
+}
+
+func (b *ReportBuilder) countAlerts() int { return b.earlierAlertCount + len(b.alertVersions) }
+
+// StartEpoch continues the report in the next epoch, from version 1. It reports false, and changes nothing, unless a condition
+// still stands at the end of replays that have missed no version.
+func (b *ReportBuilder) StartEpoch(epoch string) bool {
+	if b.isComplete || !b.HasReplayed() || b.nextVersion <= b.lastVersion || len(b.missingVersions) > 0 || !b.hasStandingCondition() {
+		return false
+	}
+	b.epoch, b.earlierAlertCount, b.pendingAlerts = epoch, b.countAlerts(), nil
+	b.firstVersion, b.nextVersion, b.lastVersion = 0, 1, getAlertVersion(b.incident.LastAlertID, epoch)
+	clear(b.alertVersions)
+	clear(b.holderVersions)
+	return true
 }

@@ -94,6 +94,9 @@ type ReportBuilder struct {
 	report   Report
 	incident *api.Incident
 	scopes   scopeSet
+	// epoch is that of all versions here. earlierAlertCount counts the alerts of the incident's earlier epochs.
+	epoch             string
+	earlierAlertCount int
 	// firstVersion is that of the action that opened the incident, and lastVersion that of its last alert in the same epoch.
 	firstVersion, lastVersion int64
 	// conditions has the incident's conditions that have been named so far, and is nil for one that does not stand.
@@ -111,6 +114,8 @@ type ReportBuilder struct {
 	missingVersions []api.VersionRange
 	// holderVersions has Holder.Version by the index in Report.Exposures.
 	holderVersions map[int]int64
+	// undatedAt is the time of evaluation that stands for that of the events since the last action, or zero.
+	undatedAt time.Time
 }
 
 type standingCondition struct {
@@ -125,7 +130,7 @@ type exposureKey struct{ tenant, holder, pod, claim, device string }
 func NewReportBuilder(incident *api.Incident) *ReportBuilder {
 	b := &ReportBuilder{
 		report:   Report{Incident: incident.ID, Rule: incident.Rule, Severity: incident.Severity, Summary: incident.Summary},
-		incident: incident, scopes: newScopeSet(incident),
+		incident: incident, epoch: incident.Cluster, scopes: newScopeSet(incident),
 		conditions: map[api.ConditionKey]*standingCondition{}, alertVersions: map[int64]bool{}, holderVersions: map[int]int64{},
 	}
 	if fields := strings.SplitN(incident.ID, ":", 3); len(fields) == 3 && len(b.scopes) > 0 {
@@ -179,7 +184,9 @@ func (b *ReportBuilder) hasStandingCondition() bool {
 }
 
 func (b *ReportBuilder) addLimitation(format string, arguments ...any) {
-	b.report.Limitations = append(b.report.Limitations, fmt.Sprintf(format, arguments...))
+	if limitation := fmt.Sprintf(format, arguments...); !slices.Contains(b.report.Limitations, limitation) {
+		b.report.Limitations = append(b.report.Limitations, limitation)
+	}
 }
 
 func (b *ReportBuilder) observeAction(after *ledger.Ledger, applied *action.Action, alerts []api.Alert, evaluatedAt time.Time) error {
@@ -196,16 +203,22 @@ func (b *ReportBuilder) observeAction(after *ledger.Ledger, applied *action.Acti
 	if b.isReplaying = true; b.HasReplayed() && after.Version() < b.nextVersion-1 || applied != nil && applied.Version < b.nextVersion {
 		return nil // The export starts before nextVersion.
 	}
+	if applied == nil && after.Version() == 0 {
+		return nil // The epoch has yet to take over the ledger.
+	}
 	if applied != nil {
 		b.nextVersion = applied.Version + 1
 		event.Action, event.Kind, event.Actor = applied.ID(), applied.Body.Kind().String(), applied.Actor
 		if applied.Time != 0 {
 			event.Time = time.Unix(0, applied.Time).UTC()
 		}
+		b.dateEarlierEvents(event.Time)
 	}
+	eventCount := len(b.report.Timeline)
 	var alerted []api.Evidence
 	if len(alerts) > 0 && after.Version() <= b.lastVersion {
 		alerted = b.selectEvidence(&alerts[0])
+		alerted = append(alerted, b.findOmittedEvidence(after, &alerts[0], alerted)...)
 	}
 	for index := range alerted {
 		b.addCondition(getConditionKey(&alerted[index]))
@@ -226,10 +239,33 @@ func (b *ReportBuilder) observeAction(after *ledger.Ledger, applied *action.Acti
 			b.endCondition(key, event)
 		}
 	}
+	if applied == nil && len(b.report.Timeline) > eventCount {
+		b.undatedAt = event.Time
+	}
 	if after.Version() >= b.lastVersion && len(b.report.Timeline) > 0 && b.incident.ActiveCount == 0 && !b.hasStandingCondition() {
 		return errBreachEnded
 	}
 	return nil
+}
+
+// dateEarlierEvents moves the events without an action, which have a time of evaluation, before the next action's commit time.
+func (b *ReportBuilder) dateEarlierEvents(committedAt time.Time) {
+	undatedAt := b.undatedAt
+	if b.undatedAt = (time.Time{}); !undatedAt.After(committedAt) {
+		return
+	}
+	for index := range b.report.Timeline {
+		if event := &b.report.Timeline[index]; event.Kind == KindNoAction && event.Time.Equal(undatedAt) {
+			event.Time = committedAt
+		}
+	}
+	for index := range b.report.Exposures {
+		for _, at := range []*time.Time{&b.report.Exposures[index].From, &b.report.Exposures[index].Until} {
+			if at.Equal(undatedAt) {
+				*at = committedAt
+			}
+		}
+	}
 }
 
 // selectEvidence returns the evidence of alert that belongs to the incident.
@@ -255,7 +291,7 @@ func (b *ReportBuilder) recordAlert(key api.ConditionKey, event Event, standing,
 		b.conditions[key] = &standingCondition{exposures: map[exposureKey]int{}}
 		event.Type = EventBegan
 		for _, republish := range standing.Republishes {
-			event.Details += fmt.Sprintf("; likely cause: the republish %s (%s)", action.FormatID(b.incident.Cluster, republish.Version), republish.Effect)
+			event.Details += fmt.Sprintf("; likely cause: the republish %s (%s)", action.FormatID(b.epoch, republish.Version), republish.Effect)
 		}
 		b.report.Timeline = append(b.report.Timeline, event)
 	case alerted != nil:
@@ -272,9 +308,7 @@ func (b *ReportBuilder) updateCondition(key api.ConditionKey, event Event, stand
 	current := b.openExposures(condition, event, standing)
 	// Evidence that lists only some holders does not show that another has ended.
 	if len(standing.Holders) < standing.HolderCount {
-		if limitation := "A condition had more holders than its evidence lists, so an exposure may be missing or too long."; !slices.Contains(b.report.Limitations, limitation) {
-			b.addLimitation("%s", limitation)
-		}
+		b.addLimitation("A condition had more holders than its evidence lists, so an exposure may be missing or too long.")
 		return
 	}
 	for key, index := range condition.exposures {
@@ -298,12 +332,23 @@ func (b *ReportBuilder) openExposures(condition *standingCondition, event Event,
 	}
 	for _, holder := range evidence.Holders {
 		hasHolder[holder.Tenant] = true
-		if !isNew(exposureKey{holder.Tenant, holder.Holder, holder.Pod, holder.Claim, holder.Device}) {
-			continue
-		}
+		key := exposureKey{holder.Tenant, holder.Holder, holder.Pod, holder.Claim, holder.Device}
 		added := Exposure{Tenant: holder.Tenant, Object: formatHolder(holder), Subject: evidence.Summary, IsOffender: b.alertVersions[holder.Version], From: event.Time}
 		if evidence.Counter != nil {
 			added.Charge = action.FormatAmount(big.NewInt(holder.Charge), evidence.Counter.Unit)
+		}
+		if !isNew(key) {
+			// A holder whose charge changes starts another exposure.
+			earlier := &b.report.Exposures[condition.exposures[key]]
+			if earlier.Charge == added.Charge {
+				continue
+			}
+			if b.isMissing(holder.Version) && !added.IsOffender {
+				earlier.EndedBy = event.Time
+			} else {
+				earlier.Until = event.Time
+			}
+			added.IsOffender, condition.exposures[key] = added.IsOffender || earlier.IsOffender, len(b.report.Exposures)
 		}
 		b.holderVersions[len(b.report.Exposures)] = holder.Version
 		b.report.Exposures = append(b.report.Exposures, added)
@@ -343,8 +388,8 @@ func (b *ReportBuilder) Finish() *Report {
 	if b.repeatedCount > maxRepeatedAlerts {
 		b.addLimitation("The timeline omits %d further alerts.", b.repeatedCount-maxRepeatedAlerts)
 	}
-	if incident.AlertCount > len(b.alertVersions) {
-		b.addLimitation("The report covers %d of the incident's %d alerts.", len(b.alertVersions), incident.AlertCount)
+	if incident.AlertCount > b.countAlerts() {
+		b.addLimitation("The report covers %d of the incident's %d alerts.", b.countAlerts(), incident.AlertCount)
 	}
 	slices.SortStableFunc(report.Timeline, func(a, b Event) int { return a.Time.Compare(b.Time) })
 	slices.SortStableFunc(report.Exposures, func(a, b Exposure) int {

@@ -57,7 +57,8 @@ func formatGPUPod(pod, namespace, node string, gpuCount int) string {
 
 func joinBodies(bodies []string) string { return "[{" + strings.Join(bodies, "},{") + "}]" }
 
-func TestOpenBugIncidentReport(t *testing.T) {
+func TestIncidentReportFollowsEverySubjectEpochAndCharge(t *testing.T) {
+	t.Parallel()
 	cell, operator := harness.StartCell(t, localcell.Options{NodeCount: 1})
 	readReport := func(t *testing.T, id string, expectedAlertCount int, isActive bool) (report response.Report) {
 		harness.WaitUntil(t, func(c *assert.CollectT) {
@@ -83,30 +84,37 @@ func TestOpenBugIncidentReport(t *testing.T) {
 		}
 		checkBodies(t, operator, "many", 1, slices.Concat(nodes, []string{`"transaction":{"changes":` + joinBodies(binds) + "}"}, unbinds)...)
 		report := readReport(t, "many:9:node-overcommit", 1, false)
-		require.Len(t, report.Exposures, 4)
+		require.Len(t, report.Exposures, 8)
 		require.Empty(t, report.Limitations)
-		t.Skip("expected failure: the report omits 4 of 8 nodes without saying so")
+		for _, exposure := range report.Exposures {
+			require.True(t, exposure.IsOffender && !exposure.Until.IsZero(), "%+v", exposure)
+		}
 	})
 	t.Run("second incident of a node", func(t *testing.T) {
 		checkBodies(t, operator, "second", 1, append(breach, `"put_namespace":{"name":"i","tenant":"initech"}`)...)
 		checkBodies(t, operator, "second", 7, `"time":"2020-01-01T00:00:00Z",`+formatGPUPod("late", "i", "n", 1))
 		timeline := readReport(t, "second:7:node-overcommit", 1, true).Timeline
-		require.Equal(t, []response.EventType{response.EventAlerted, response.EventBegan}, []response.EventType{timeline[0].Type, timeline[1].Type})
-		t.Skip("expected failure: the condition begins after its alert")
+		require.Equal(t, []response.EventType{response.EventBegan, response.EventAlerted}, []response.EventType{timeline[0].Type, timeline[1].Type})
 	})
 	t.Run("repair in the next epoch", func(t *testing.T) {
 		checkBodies(t, operator, "epochs", 1, breach...)
 		checkBodies(t, operator, "epochs@2", 1, `"snapshot":{"objects":`+joinBodies(breach)+"}", `"unbind":{"pod":"excess"}`)
-		for _, exposure := range readReport(t, "epochs:5:node-overcommit", 1, false).Exposures {
-			require.Zero(t, exposure.Until)
+		report := readReport(t, "epochs:5:node-overcommit", 1, false)
+		require.Empty(t, report.Limitations)
+		require.Len(t, report.Exposures, 2)
+		ended := report.Timeline[slices.IndexFunc(report.Timeline, func(event response.Event) bool { return event.Type == response.EventEnded })]
+		require.Equal(t, "epochs@2:2", ended.Action)
+		for _, exposure := range report.Exposures {
+			require.Equal(t, ended.Time, exposure.Until)
 		}
-		t.Skip("expected failure: no exposure has an end")
 	})
 	t.Run("growth of a pod raises an alert", func(t *testing.T) {
 		checkBodies(t, operator, "growth", 1, append(breach, formatGPUPod("legal", "g", "n", 8))...)
 		exposures := readReport(t, "growth:5:node-overcommit", 2, true).Exposures
-		last := exposures[len(exposures)-1]
-		require.Equal(t, []any{"globex", "6", false}, []any{last.Tenant, last.Charge, last.IsOffender})
-		t.Skip("expected failure: the pod stays a victim with its former charge")
+		var actual [][]any
+		for _, exposure := range exposures {
+			actual = append(actual, []any{exposure.Tenant, exposure.Charge, exposure.IsOffender, exposure.Until.IsZero()})
+		}
+		require.Equal(t, [][]any{{"acme", "4", true, true}, {"globex", "6", false, false}, {"globex", "8", true, true}}, actual)
 	})
 }
