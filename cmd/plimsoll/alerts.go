@@ -102,7 +102,8 @@ func (f *alertsFlags) printAlerts(command *cobra.Command, cell *client.Client, _
 	if !isFleetQuery {
 		var err error
 		if f.fleet, err = f.hasAlertsInFormerCells(command.Context(), cell); err != nil {
-			return err
+			isIncomplete = true
+			command.PrintErrln(display.Escape(fmt.Sprintf("The alerts from before a move of the cluster may be missing: %v", err)))
 		}
 	}
 	var lastRaisedAt time.Time
@@ -150,7 +151,7 @@ func (f *alertsFlags) hasAlertsInFormerCells(ctx context.Context, cell *client.C
 	}
 	status, err := cell.Status(ctx)
 	if err != nil || status.Cell == "" {
-		return false, err
+		return false, nil //nolint:nilerr // The query for the alerts reports that.
 	}
 	move, err := cell.FindMove(ctx, f.query.Cluster)
 	return move.Generation > 0 && move.To == status.Cell, err

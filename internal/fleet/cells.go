@@ -8,6 +8,7 @@ import (
 	"net/http"
 	"net/url"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/to-harbor/plimsoll/api"
@@ -116,9 +117,22 @@ func (v *View) CopyHistory(ctx context.Context, name string, request HistoryRequ
 func (v *View) GetReport(ctx context.Context, cell string, known *Digest) (report Report, err error) {
 	ctx, cancel := context.WithTimeout(ctx, directoryTimeout)
 	defer cancel()
-	err = v.callCell(ctx, cell, http.MethodGet, "/v1/directory?digest="+known.String(), nil, &report)
+	query := "?digest=" + known.String()
+	if err = v.callCell(ctx, cell, http.MethodGet, "/v1/directory"+query, nil, &report); err != nil {
+		err = &shortenedError{cause: err, omitted: query}
+	}
 	return report, err
 }
+
+// shortenedError is its cause without a long part of the text.
+type shortenedError struct {
+	cause   error
+	omitted string
+}
+
+func (e *shortenedError) Error() string { return strings.ReplaceAll(e.cause.Error(), e.omitted, "") }
+
+func (e *shortenedError) Unwrap() error { return e.cause }
 
 // ProbeServers implements Cells.
 func (v *View) ProbeServers(ctx context.Context, cell string, servers []string) (report Report, err error) {

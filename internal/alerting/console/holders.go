@@ -262,7 +262,21 @@ func (p *HolderPage) ListHolderRows() [][]string {
 		}
 		open = current
 	}
-	return display.ListHolderRows(holders)
+	for index := range holders {
+		holding := &holders[index]
+		holding.Uncertain = slices.ContainsFunc(p.Timeline.Gaps, func(gap api.HistoryGap) bool {
+			return gap.Reason.AffectsHolders(holding.Claim != "") && (gap.Until.IsZero() || !holding.StartTime.After(gap.Until)) &&
+				(holding.EndTime.IsZero() || !holding.EndTime.Before(gap.Since))
+		})
+	}
+	rows := display.ListHolderRows(holders)
+	// The timeline does not show whether a holder without an end still exists.
+	for _, row := range rows[1:] {
+		if suffix, isOpen := strings.CutPrefix(row[len(row)-1], "-"); isOpen {
+			row[len(row)-1] = "after " + display.FormatTime(p.Timeline.Until) + suffix
+		}
+	}
+	return rows
 }
 
 func haveSameCharges(a, b *api.Holding) bool {

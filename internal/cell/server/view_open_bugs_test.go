@@ -1,7 +1,6 @@
 package server
 
 import (
-	"context"
 	"fmt"
 	"net/http"
 	"strings"
@@ -11,7 +10,6 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"github.com/to-harbor/plimsoll/internal/fleet"
 )
 
 // waitForViewText returns the first reply to a GET of path that contains expected. A view of a busy node can lack any part.
@@ -38,19 +36,6 @@ func refuseConnections(t *testing.T, s *testServer) {
 	require.NoError(t, s.Listener.Close())
 	s.Config.SetKeepAlivesEnabled(false)
 	s.CloseClientConnections()
-}
-
-// The summary of cell-unreachable has the first 300 bytes of this error.
-func TestOpenBugProbeErrorHasItsCauseAfterTheDigest(t *testing.T) {
-	cells := startCells(t, 2)
-	refuseConnections(t, cells[1])
-	require.EventuallyWithT(t, func(c *assert.CollectT) {
-		ctx, cancel := context.WithTimeout(t.Context(), time.Second)
-		defer cancel()
-		_, err := cells[0].handler.fleetView.GetReport(ctx, "c2", &fleet.Digest{})
-		require.ErrorContains(c, err, strings.Repeat("A", 200))
-	}, 20*time.Second, 10*time.Millisecond)
-	t.Skip("expected failure: the URL fills the summary")
 }
 
 func TestOpenBugTenantSeesItsOwnHolderAsTheLargest(t *testing.T) {

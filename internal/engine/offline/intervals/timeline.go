@@ -20,7 +20,7 @@ type TimelineQuery struct {
 	Since, Time, Until  time.Time
 }
 
-// TimelineState is what a node or a pool had from Since until the next state.
+// TimelineState is what a node or a pool had from Since until the next state, which can have the same time.
 type TimelineState struct {
 	Since   time.Time
 	Holders []*api.Holding
@@ -43,13 +43,16 @@ type TimelineRecorder struct {
 	// laterCount is the number of states after query.Time.
 	laterCount      int
 	evaluatedBefore time.Time
-	changes         changeSet
-	coverage        coverageTracker
+	// changes has those of the actions since the last state, and nextChanges those of one action.
+	changes, nextChanges changeSet
+	// isHolder has the holders of the last state, and isChangedHolder those of changes.
+	isHolder, isChangedHolder map[ledger.HolderID]bool
+	coverage                  coverageTracker
 }
 
 // NewTimelineRecorder returns the observer of query.Cluster.
 func NewTimelineRecorder(query TimelineQuery) *TimelineRecorder {
-	return &TimelineRecorder{query: query, timeline: Timeline{Until: query.Until}}
+	return &TimelineRecorder{query: query, timeline: Timeline{Until: query.Until}, isHolder: map[ledger.HolderID]bool{}, isChangedHolder: map[ledger.HolderID]bool{}}
 }
 
 func (r *TimelineRecorder) getFilter() api.HolderFilter {
@@ -74,14 +77,16 @@ func (r *TimelineRecorder) addState(current *ledger.Ledger) {
 	if !state.Since.Before(r.timeline.Until) {
 		return
 	}
+	clear(r.isHolder)
+	for _, holding := range state.Holders {
+		r.isHolder[ledger.GetHolderID(holding)] = true
+	}
 	for _, counter := range current.ListInventoryCounters(r.query.Node, r.query.Pool) {
 		state.Counters = append(state.Counters, api.Evidence{Subject: counter.Subject, Counter: counter.Counter})
 	}
 	states := r.timeline.States
 	switch last := len(states) - 1; {
 	case last >= 0 && reflect.DeepEqual(states[last].Counters, state.Counters) && reflect.DeepEqual(states[last].Holders, state.Holders):
-	case last >= 0 && states[last].Since.Equal(state.Since):
-		states[last] = state
 	case !state.Since.After(r.query.Time):
 		states = append(states[max(len(states)+1-maxTimelineStates, 0):], state)
 	case r.laterCount < maxTimelineStates:
@@ -93,7 +98,7 @@ func (r *TimelineRecorder) addState(current *ledger.Ledger) {
 	r.timeline.States = states
 }
 
-// ApplyWork implements cluster.Options.ApplyWork.
+// ApplyWork implements cluster.Options.ApplyWork. The replay needs no alerts, so it returns none of a work that it splits.
 func (r *TimelineRecorder) ApplyWork(work *cluster.Work, target *ledger.Ledger) (ledger.Output, error) {
 	isNewEpoch := r.epoch != work.Cluster
 	if r.observeWork(work); len(r.timeline.States) == 0 {
@@ -101,11 +106,30 @@ func (r *TimelineRecorder) ApplyWork(work *cluster.Work, target *ledger.Ledger) 
 	}
 	isChanged := isNewEpoch || work.Assembled != nil
 	r.changes.reset()
-	for _, next := range work.Actions {
+	// The state before each end of a holder is recorded, so that neither a brief holder nor a peak is lost within a work.
+	remaining := *work
+	clear(r.isChangedHolder)
+	mayBeHolder := func(id ledger.HolderID) bool { return r.isHolder[id] || r.isChangedHolder[id] }
+	for index, next := range work.Actions {
+		r.nextChanges.reset()
+		r.nextChanges.addBody(next.Body, target)
+		pendingCount := index - (len(work.Actions) - len(remaining.Actions))
+		if pendingCount > 0 && (next.IsSnapshot() || slices.ContainsFunc(r.nextChanges.holders, mayBeHolder)) {
+			target.Apply(remaining.Actions[:pendingCount], work.Now)
+			if remaining.Actions = remaining.Actions[pendingCount:]; isChanged || r.isAffected(target) {
+				r.addState(target)
+			}
+			isChanged = false
+			clear(r.isChangedHolder)
+			r.changes.reset()
+		}
 		isChanged = isChanged || next.IsSnapshot()
 		r.changes.addBody(next.Body, target)
+		for _, id := range r.nextChanges.holders {
+			r.isChangedHolder[id] = true
+		}
 	}
-	output, err := work.ApplyTo(target)
+	output, err := remaining.ApplyTo(target)
 	r.coverage.observeCoverage(work.Cluster, target.Coverage(), r.now)
 	if err == nil && (isChanged || r.isAffected(target)) {
 		r.addState(target)
@@ -115,10 +139,9 @@ func (r *TimelineRecorder) ApplyWork(work *cluster.Work, target *ledger.Ledger) 
 
 // isAffected reports whether r.changes, which current has applied, can have changed the last state.
 func (r *TimelineRecorder) isAffected(current *ledger.Ledger) bool {
-	holders := r.timeline.States[len(r.timeline.States)-1].Holders
 	return r.changes.hasAdoption || len(r.changes.pools) > 0 || slices.Contains(r.changes.nodes, r.query.Node) ||
 		slices.ContainsFunc(r.changes.holders, func(id ledger.HolderID) bool {
-			return slices.ContainsFunc(holders, func(holding *api.Holding) bool { return ledger.GetHolderID(holding) == id }) || current.FindHolder(id, r.getFilter()) != nil
+			return r.isHolder[id] || current.FindHolder(id, r.getFilter()) != nil
 		})
 }
 

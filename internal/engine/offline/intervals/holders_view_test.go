@@ -9,7 +9,7 @@ import (
 	"github.com/to-harbor/plimsoll/internal/engine/offline/intervals"
 )
 
-func TestOpenBugHoldersView(t *testing.T) {
+func TestHoldersViewHasBriefHoldersAndBoundedEnds(t *testing.T) {
 	// listRows returns the rows of the console for the hours 2 to 6, by pod.
 	listRows := func(t *testing.T, later ...entry) map[string][]string {
 		log := append([]entry{newEntry(t, 1, "eu", 1, putNamespace, putNode, formatBind("p"))}, later...)
@@ -21,20 +21,15 @@ func TestOpenBugHoldersView(t *testing.T) {
 		require.Contains(t, rows, "web/p")
 		return rows
 	}
-	const startColumn, endColumn = 5, 6
+	const endColumn = 6
 	t.Run("holder that ends in the batch of its start", func(t *testing.T) {
-		require.NotContains(t, listRows(t, newEntry(t, 3, "eu", 4, formatBind("brief"), `"unbind":{"pod":"brief"}`)), "web/brief")
-		t.Skip("expected failure: the view omits the holder")
+		require.Contains(t, listRows(t, newEntry(t, 3, "eu", 4, formatBind("brief"), `"unbind":{"pod":"brief"}`)), "web/brief")
 	})
 	t.Run("holder that ends after the window", func(t *testing.T) {
-		require.Equal(t, "-", listRows(t, newEntry(t, 3, "eu", 4, putNode), newEntry(t, 7, "eu", 5, `"unbind":{"pod":"p"}`))["web/p"][endColumn])
-		t.Skip("expected failure: the holder has no end")
+		require.Equal(t, "after 2027-03-02 06:00:00.000 UTC", listRows(t, newEntry(t, 3, "eu", 4, putNode), newEntry(t, 7, "eu", 5, `"unbind":{"pod":"p"}`))["web/p"][endColumn])
 	})
 	t.Run("holder that ends in a lost window", func(t *testing.T) {
 		row := listRows(t, newEntry(t, 3, "eu", 9, formatSnapshot(3, putNamespace, putNode)))["web/p"]
-		require.NotEqual(t, "-", row[endColumn])
-		require.NotContains(t, row[endColumn], "uncertain")
-		require.Equal(t, "version 3", row[startColumn])
-		t.Skip("expected failure: the end reads as certain, and the start has no time")
+		require.Equal(t, "2027-03-02 03:00:00.000 UTC (uncertain)", row[endColumn])
 	})
 }
