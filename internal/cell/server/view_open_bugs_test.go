@@ -9,7 +9,6 @@ import (
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
-
 )
 
 // waitForViewText returns the first reply to a GET of path that contains expected. A view of a busy node can lack any part.
