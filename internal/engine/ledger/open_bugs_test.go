@@ -19,10 +19,7 @@ func TestOpenBugs(t *testing.T) {
 			return s.applyAction(formatTenantBind("b", "m", 3000, false)).Rules != nil
 		},
 		"a limit is raised while its baseline is clamped": func(s *script) bool {
-			formatPool := func(limit int64, unit string) string {
-				return fmt.Sprintf(`"put_pool":{"name":"gpu","units":{"m":%q},"devices":[{"name":"d0","shareable":true,"capacity":{"m":%d}}]}`, unit, limit)
-			}
-			s.requireSafe(formatPool(1e17, "count"), formatShare("a", `"m":1`), formatPool(math.MaxInt64, "milli"), formatPool(3e17, "count"))
+			s.requireSafe(formatDeviceInUnit(math.MaxInt64, "milli"), formatShare("a", `"m":1000`), formatDeviceInUnit(3e17, "count"))
 			return s.applyAction(formatShare("b", `"m":200000000000000000`)).Rules != nil
 		},
 		"the history of a volume that is never erased is freed": func(s *script) bool {

@@ -2,6 +2,7 @@ package ledger
 
 import (
 	"fmt"
+	"math"
 	"strings"
 	"testing"
 
@@ -178,5 +179,20 @@ func TestWithdrawnResourceWithoutAUnitIsComparedWithItsLastLimit(t *testing.T) {
 		require.Equal(t, byteCount, s.CountBytes())
 		s.requireSafe(fmt.Sprintf(`"put_node":{"name":"n","capacity":{"cpu":%d},"units":{"cpu":"milli"}}`, returnedLimit), formatBind("b", "n", freeAmount))
 		s.requireRules(formatBind("c", "n", 1), api.RuleNodeOvercommit)
+	}
+}
+
+func formatDeviceInUnit(limit int64, unit string) string {
+	return fmt.Sprintf(`"put_pool":{"name":"gpu","units":{"m":%q},"devices":[{"name":"d0","shareable":true,"capacity":{"m":%d}}]}`, unit, limit)
+}
+
+func TestBaselineOutlastsAUnitThatClampsIt(t *testing.T) {
+	for returnedLimit, expected := range map[int64]api.Rule{1e17: api.RuleCounterOvercommit, 3e17: api.RuleCapacityInflated} {
+		s := newScript(t)
+		s.requireSafe(formatDeviceInUnit(1e17, "count"), formatShare("a", `"m":1`), formatDeviceInUnit(math.MaxInt64, "milli"))
+		s.reloadLedger()
+		s.requireSafe(formatDeviceInUnit(returnedLimit, "count"), formatShare("b", `"m":99999999999999999`))
+		require.Empty(t, s.Findings())
+		s.requireRules(formatShare("c", `"m":1`), expected)
 	}
 }

@@ -25,7 +25,8 @@ type counter struct {
 	// used is the sum of the holderCount non-zero charges.
 	used uint128.Value
 	// limit is the published value. An unlisted counter keeps it only if it is in a pool.
-	limit    int64
+	limit int64
+	// baseline is negative if it is too large for the counter's unit, and then has the negated value in whole units.
 	baseline int64
 	// cachedLimit is the limit in force, capped at math.MaxInt64, or 0 if it has to be computed.
 	cachedLimit int64
@@ -199,8 +200,11 @@ func getLimit(source Source, scope Scope, table *Table, index uint32) uint128.Va
 
 // isWithinBounds reports whether a use of used is certain to be in no condition and to leave the baseline as it is.
 func (c *counter) isWithinBounds(scope Scope, used uint128.Value) bool {
-	return !used.Exceeds(uint128.New(c.cachedLimit)) && (!scope.IsInPool() || c.raise.Get() == nil && !used.Exceeds(uint128.New(c.baseline)))
+	return !used.Exceeds(uint128.New(c.cachedLimit)) && (!scope.IsInPool() || c.raise.Get() == nil && !used.Exceeds(uint128.New(c.getBaseline())))
 }
+
+// getBaseline returns the baseline, clamped to math.MaxInt64.
+func (c *counter) getBaseline() int64 { return int64(min(uint64(c.baseline), math.MaxInt64)) }
 
 func (c *counter) updateBaseline(context *batch.Context) {
 	// A restore has no settings yet, and must leave a legacy baseline as it was stored.
@@ -208,8 +212,10 @@ func (c *counter) updateBaseline(context *batch.Context) {
 	if canFall && c.used.IsZero() {
 		c.baseline = c.limit
 	}
-	if !c.hasBaseline || c.used.IsZero() || c.used.Exceeds(uint128.New(c.baseline)) {
-		c.baseline = max(c.baseline, c.limit)
+	if !c.hasBaseline || c.used.IsZero() || c.used.Exceeds(uint128.New(c.getBaseline())) {
+		if c.limit > c.getBaseline() {
+			c.baseline = c.limit
+		}
 		c.hasBaseline = true
 	}
 	if raise := c.raise.Get(); raise != nil && (c.used.IsZero() || c.limit <= raise.Before) {

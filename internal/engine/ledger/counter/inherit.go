@@ -10,6 +10,6 @@ func (u *Updater) PrepareRename(scope Scope, table *Table, oldName, newName stri
 	u.touchLimit(scope, table, index)
 	if oldIndex, found := table.rows.Find(oldName); found && !table.rows.Get(index).hasBaseline {
 		former, renamed := table.rows.Get(oldIndex), table.rows.Get(index)
-		renamed.baseline, renamed.hasBaseline = unitChange.ConvertAmount(former.baseline), former.hasBaseline
+		renamed.baseline, renamed.hasBaseline = unitChange.ConvertAmount(former.getBaseline()), former.hasBaseline
 	}
 }

@@ -3,6 +3,7 @@ package counter
 import (
 	"math"
 
+	"github.com/to-harbor/plimsoll/internal/base/feature"
 	"github.com/to-harbor/plimsoll/internal/engine/ledger/amount"
 	"github.com/to-harbor/plimsoll/internal/engine/ledger/uint128"
 )
@@ -51,20 +52,37 @@ func (c *change) convertUnit(unitChange amount.UnitChange, used, usedAfter uint1
 }
 
 func (u *Updater) convertLimit(converted *counter, unitChange amount.UnitChange) {
-	// The true value of a clamped limit or baseline is unknown, so the next published limit replaces it.
+	// The true value of a clamped limit is unknown, so the next published one replaces it.
 	if converted.limit < math.MaxInt64 {
 		converted.limit = unitChange.ConvertAmount(converted.limit)
 	}
-	if converted.baseline == math.MaxInt64 {
-		converted.baseline, converted.hasBaseline = 0, false
-	}
-	converted.baseline = unitChange.ConvertAmount(converted.baseline)
+	u.convertBaseline(converted, unitChange)
 	converted.cachedLimit = 0
 	if converted.raise.Get() != nil {
 		raise := *converted.raise.Get()
 		raise.Before = unitChange.ConvertAmount(raise.Before)
 		raise.After = unitChange.ConvertAmount(raise.After)
 		converted.raise.Set(u.Reporter.Heap, &raise)
+	}
+}
+
+func (u *Updater) convertBaseline(converted *counter, unitChange amount.UnitChange) {
+	before := converted.baseline
+	switch {
+	case before == math.MaxInt64: // It was published clamped, so the next limit replaces it.
+		converted.baseline, converted.hasBaseline = 0, false
+	case before < 0:
+		if restored := (amount.UnitChange{Before: 1, After: unitChange.After}).ConvertAmount(-before); restored < math.MaxInt64 {
+			converted.baseline = restored
+			if converted.limit == math.MaxInt64 {
+				converted.limit = restored // Otherwise no published limit would count as a raise.
+			}
+		}
+	default:
+		converted.baseline = unitChange.ConvertAmount(before)
+		if converted.baseline == math.MaxInt64 && u.Reporter.Settings.Has(feature.ClampedBaselines) {
+			converted.baseline = -amount.UnitChange{Before: unitChange.Before, After: 1}.ConvertAmount(before)
+		}
 	}
 }
 

@@ -128,7 +128,7 @@ func (u *Updater) AddCharges(scope Scope, table *Table, guess uint32, amounts am
 		index := u.ensureRow(table, guess, name)
 		guess = index + 1
 		charged := table.rows.Get(index)
-		if charged.baseline > charged.limit && charged.used.IsZero() && charged.changeIndex == 0 && u.Reporter.Purpose != batch.Restore {
+		if charged.getBaseline() > charged.limit && charged.used.IsZero() && charged.changeIndex == 0 && u.Reporter.Purpose != batch.Restore {
 			charged.updateBaseline(u.Reporter.Context) // feature version 1 has left it there
 		}
 		used := charged.used.Add(uint128.New(value))
@@ -270,7 +270,7 @@ func (u *Updater) listLimits(scope Scope, table *Table, limits action.Amounts) {
 		if listed.baseline == 0 && !listed.isListed && !listed.isWithdrawn && u.Reporter.Settings.Has(feature.FirstListings) {
 			listed.hasBaseline = false // It was only charged so far.
 		}
-		if listed.hasBaseline && limit.Value > max(listed.limit, listed.baseline) {
+		if listed.hasBaseline && limit.Value > max(listed.limit, listed.getBaseline()) {
 			u.recordRaise(scope, listed, limit.Value)
 		}
 		listed.limit = limit.Value
@@ -280,7 +280,7 @@ func (u *Updater) listLimits(scope Scope, table *Table, limits action.Amounts) {
 
 // recordRaise records that the action raises the limit of a counter above its baseline.
 func (u *Updater) recordRaise(scope Scope, raised *counter, limit int64) {
-	before := raised.baseline
+	before := raised.getBaseline()
 	switch {
 	case !u.Reporter.Settings.Has(feature.FallingBaselines):
 	case u.Reporter.Purpose == batch.Snapshot && raised.used.IsZero():
@@ -401,7 +401,7 @@ func (u *Updater) ReadCounter(r *format.Reader, table *Table) {
 		return
 	}
 	restored := table.rows.Get(u.ensureRow(table, 0, name))
-	*restored = counter{limit: r.ReadInteger(), baseline: r.ReadInteger(), hasBaseline: true}
+	*restored = counter{limit: r.ReadInteger(), baseline: r.ReadStamp(), hasBaseline: true}
 	listing := r.ReadBounded(storedWithdrawn)
 	restored.isListed, restored.isWithdrawn = listing == storedListed, listing == storedWithdrawn
 	if r.ReadFlag() {

@@ -124,9 +124,9 @@ func (v *view) IsLimitLowered() bool {
 
 func (v *view) IsAboveBaseline() bool {
 	// A baseline of 0 that was not listed belongs to a counter that was charged before its limit was published.
-	hasPublishedBaseline := v.counter.baseline > 0 || v.counter.isWithdrawn || v.change.wasListed && v.context.Settings.Has(feature.RaisesFromZero)
+	hasPublishedBaseline := v.counter.baseline != 0 || v.counter.isWithdrawn || v.change.wasListed && v.context.Settings.Has(feature.RaisesFromZero)
 	isLimitRaised := v.change.isRepublished && hasPublishedBaseline && v.context.Settings.Has(feature.FallingBaselines)
-	return (v.IsRaised() || isLimitRaised) && v.counter.hasBaseline && v.counter.used.Exceeds(uint128.New(v.counter.baseline))
+	return (v.IsRaised() || isLimitRaised) && v.counter.hasBaseline && v.counter.used.Exceeds(uint128.New(v.counter.getBaseline()))
 }
 
 func (v *view) IsInflated() bool {
@@ -163,7 +163,7 @@ func (v *view) FormatFormerLimit() string {
 func (v *view) DescribeUsage(evidence *api.Evidence) {
 	scope := v.change.scope
 	evidence.Counter = &api.CounterUsage{
-		Used: json.Number(v.counter.used.Format(action.UnitCount)), Limit: v.getLimit().ClampToInt64(), Baseline: v.counter.baseline, Unit: v.getUnit(),
+		Used: json.Number(v.counter.used.Format(action.UnitCount)), Limit: v.getLimit().ClampToInt64(), Baseline: v.counter.getBaseline(), Unit: v.getUnit(),
 	}
 	evidence.HolderCount = int(v.counter.holderCount)
 	if count := min(rules.MaxHolders, evidence.HolderCount); count > 0 {
