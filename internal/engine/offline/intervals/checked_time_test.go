@@ -52,6 +52,15 @@ func TestSlowBacklogIsNotChecked(t *testing.T) {
 	require.Zero(t, getCheckedSeconds(summarizeSeconds(t, log, 1, 3)))
 }
 
+func TestVersionThatWaitsBehindAnAdvancingChainIsUncertain(t *testing.T) {
+	log := []entry{newEntryAtSecond(t, 0, 1, putNamespace, putNode, formatBind("p")), newEntryAtSecond(t, 1, 9, putNode), newEntryAtSecond(t, 2, 4, putNode)}
+	for version, expected := range map[int64]bool{4: false, 5: true, 9: true} {
+		list, err := searchHolders(t, log, api.HolderQuery{Cluster: "eu", Version: version})
+		require.NoError(t, err)
+		require.Equal(t, expected, list.Holders[0].Uncertain, version)
+	}
+}
+
 // A second is checked unless an action waits in it for 5 s or more in all. That holds for any window, and any split of it.
 func TestCheckedTimeMatchesTheWaitsOfRandomDeliveries(t *testing.T) {
 	const actionCount = 60

@@ -362,7 +362,10 @@ func (s *HolderSearch) isAtMoment(gap api.HistoryGap) bool {
 			gap.Cluster == s.list.Cluster && gap.Reason == api.GapLostWindow && gap.From-1 == s.list.Version
 	}
 	// The ledger has an earlier version than the query if the versions are sparse, too.
-	isLacking := s.list.Version < gap.From && gap.From <= s.query.Version && (gap.Reason != api.GapDelayed || gap.Until.IsZero())
+	isLacking := s.list.Version < gap.From && gap.From <= s.query.Version
+	if gap.Reason == api.GapDelayed { // The chain can advance during a delay.
+		isLacking = gap.Until.IsZero() && gap.From != 0 && s.state.End < s.query.Version
+	}
 	return gap.Cluster == s.list.Cluster && isLacking ||
 		gap.Reason == api.GapNeedsSnapshot && gap.From == 0 && overlapsPeriod(gap, s.list.Time, s.list.Time)
 }
