@@ -24,9 +24,10 @@ const (
 	cheapIntervalFactor   = 3
 	maxCheapHeadroomBytes = 384 << 20
 	// A collection takes time by the bytes that it scans, which 10,000 clusters or connections make hundreds of megabytes.
-	// Such a heap gets scannedHeadroomFactor times those, for up to scannedIntervalFactor intervals (journal/many-clusters.md).
-	scannedHeadroomFactor = 4
-	scannedIntervalFactor = 8
+	// Such a heap gets up to scannedHeadroomFactor times those (journal/many-clusters.md), but only what keeps the scans
+	// below maxScannedBytesPerSecond. Otherwise each byte of an open incident would take five (journal/long-runs.md).
+	scannedHeadroomFactor    = 4
+	maxScannedBytesPerSecond = 160 << 20
 	// headroomDecay halves the headroom in about 9 s. Memory that is returned early must be faulted in again.
 	headroomDecay = 0.98
 	// minLiveBytes bounds the percentage, by which the runtime also scales its minimum heap size.
@@ -91,7 +92,8 @@ func (t *gcTuner) computePercent(allocatedBytes, liveBytes uint64) int {
 	t.headroomBytes = min(max(neededBytes, t.headroomBytes*headroomDecay), t.maxHeadroomBytes)
 	scannedHeadroomBytes := 0.0
 	if t.hasManyClusters {
-		scannedHeadroomBytes = min(scannedHeadroomFactor*t.scannedBytes, scannedIntervalFactor*recentBytes, t.maxScannedHeadroomBytes)
+		neededFactor := recentBytes / targetGCInterval.Seconds() / maxScannedBytesPerSecond
+		scannedHeadroomBytes = min(min(neededFactor, scannedHeadroomFactor)*t.scannedBytes, t.maxScannedHeadroomBytes)
 	}
 	percent := int(100 * max(t.headroomBytes, scannedHeadroomBytes) / float64(max(liveBytes, minLiveBytes)))
 	percent = max(minGCPercent, percent-percent%gcPercentStep)

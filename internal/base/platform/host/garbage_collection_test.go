@@ -48,10 +48,11 @@ func TestOnlyABusyHeapWithManyPointersGetsFurtherHeadroom(t *testing.T) {
 		tuner.observeScan(liveBytes*2, 1)
 		return tuner.computePercent(recentBytes, liveBytes)
 	}
-	require.Equal(t, 200, computePercent(64<<30, 512<<20, 512<<20))
+	require.Equal(t, 200, computePercent(64<<30, 512<<20, 2<<30))
+	require.Equal(t, 80, computePercent(64<<30, 512<<20, 512<<20), "the scans stay below maxScannedBytesPerSecond")
 	require.Equal(t, minGCPercent, computePercent(64<<30, 64<<20, 512<<20), "the heap has few pointers")
 	require.Equal(t, minGCPercent, computePercent(64<<30, 512<<20, 8<<20), "the node is idle")
-	require.Equal(t, 100, computePercent(6<<30, 512<<20, 512<<20), "the memory limit bounds the headroom")
+	require.Equal(t, 100, computePercent(6<<30, 512<<20, 2<<30), "the memory limit bounds the headroom")
 	hasManyClusters = false
 	require.Equal(t, minGCPercent, computePercent(64<<30, 512<<20, 512<<20), "the pointers are those of large requests")
 }
