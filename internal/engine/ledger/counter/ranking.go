@@ -17,6 +17,13 @@ import (
 // RankingSize bounds the holders that a counter caches. A scope with fewer charges is scanned each time.
 const RankingSize = 32
 
+// unusedLifetimeDivisor shortens the life of rankings that no later alert has read. Most scopes alert once, and theirs
+// would fill the Go heap for a quarter of an hour (journal/long-runs.md).
+const unusedLifetimeDivisor = 16
+
+// minUnusedLifetime exceeds the number of charges that one pod usually adds.
+const minUnusedLifetime = 16
+
 // Holder is one charge on a counter.
 type Holder struct {
 	Charge int64
@@ -48,6 +55,8 @@ type rankings struct {
 	// scanCost is the number of charges in the scope at its last scan, and updateCount that of those added since the
 	// last read.
 	scanCost, updateCount int
+	// isReused says that the rankings of the scope were read after an update.
+	isReused bool
 	// lastListed is the last one whose names listNames has built, or nil.
 	lastListed *ranking
 }
@@ -66,6 +75,19 @@ type ranking struct {
 type tenantCount struct {
 	tenant uint32
 	count  int32
+}
+
+func (r *rankings) hasExpired() bool {
+	return r.updateCount > r.scanCost || !r.isReused && r.updateCount > max(r.scanCost/unusedLifetimeDivisor, minUnusedLifetime)
+}
+
+// recordRead restarts the lifetime of r, which may be nil, and returns isReused.
+func (r *rankings) recordRead() (isReused bool) {
+	if r == nil {
+		return false
+	}
+	r.isReused, r.updateCount = r.isReused || r.updateCount > 0, 0
+	return r.isReused
 }
 
 func (r *rankings) get(index uint32) *ranking {
@@ -145,8 +167,7 @@ func (r *ranking) buildNames(source Source) []string {
 // rankHolder updates the rankings for a holder that holderCount does not include yet.
 func (u *Updater) rankHolder(scope Scope, table *Table, index uint32, added Holder) {
 	cached := table.rankings.Get()
-	cached.updateCount++
-	if cached.updateCount > cached.scanCost {
+	if cached.updateCount++; cached.hasExpired() {
 		table.rankings.Set(u.Reporter.Heap, nil)
 	}
 	ranked := table.rankings.Get().get(index)
@@ -196,13 +217,13 @@ func (u *Updater) CountTenant(t *Table, amounts amount.Packed, tenant uint32, de
 
 // findRanking returns a ranking with the first rules.MaxHolders holders of a counter.
 func findRanking(heap *offheap.Heap, source Source, scope Scope, table *Table, index uint32) *ranking {
+	isReused := table.rankings.Get().recordRead()
 	if ranked := table.rankings.Get().get(index); ranked != nil && len(ranked.holders) >= min(rules.MaxHolders, int(table.rows.Get(index).holderCount)) {
-		table.rankings.Get().updateCount = 0
 		return ranked
 	}
 	// The first scan ranks one counter. A second one ranks all, so that alerts on many counters share a scan.
 	ranksAll := table.IsRanked()
-	scanned := &rankings{}
+	scanned := &rankings{isReused: isReused}
 	scanned.startRanking(index)
 	if holderCount := int(table.rows.Get(index).holderCount); scope.Kind != rules.QuotaCounter {
 		*scanned.byCounter[index] = ranking{holders: make([]Holder, 0, min(holderCount, RankingSize)), tenants: make([]tenantCount, 0, holderCount)}
