@@ -1,0 +1,50 @@
+# Why memory grew with uptime
+
+## Problem
+
+At [ten times the fleet](ten-times-the-fleet.md#twenty-minutes-after-the-redesigns), 300,000 actions/s for 20 minutes, a node grew from 3.4 to 5.1 GiB, and its p99 rose. No profile had been taken.
+The target is 100 ms in 4 GiB, with the last five minutes within 10% of the second five.
+
+## What grew
+
+One node at 57484ef7, with a heap profile, `smaps` and the metrics every minute. The machine had a load average of 100 to 200, so the run reached 90% of its rate, its latency means nothing, and
+its backlogs enlarged the pooled buffers. It was stopped after nine minutes, when the generator had 55 GiB.
+
+| MiB at minute | 1 | 3 | 5 | 7 | 9 |
+|---|---|---|---|---|---|
+| Resident | 3,663 | 4,555 | 4,708 | 5,034 | 5,100 |
+| Ledgers, as counted | 3,083 | 3,083 | 3,084 | 3,084 | 3,084 |
+| Their pool | 2,614 | 2,642 | 2,672 | 2,692 | 2,700 |
+| Live Go heap | 457 | 735 | 775 | 899 | 916 |
+| Of that: incidents | 30 | 121 | 163 | 204 | 232 |
+| Buffers of `encoding/json` | 0 | 66 | 104 | 95 | 76 |
+| Rankings of counters | 4 | 12 | 19 | 34 | 38 |
+| Decoded blocks, in flight and pooled | 52 | 50 | 99 | 106 | 142 |
+| The collector's goal | 1,059 | 1,212 | 1,784 | 2,173 | 1,775 |
+
+The simulated fleet does not grow. The live heap grew by 460 MiB, and the process by three times that. The verdict store, Pebble and the version maps stayed at about 55, 70 and 20 MiB.
+
+| Cause | Mechanism | Change |
+|---|---|---|
+| The collector's headroom | From 128 clusters on, a heap got [four times its scannable bytes](many-clusters.md). Each byte of an incident or of a decoded block so took five. | The factor is what keeps the scans below 160 MiB/s, and still at most four. |
+| Incidents | The injected bugs raise 350 alerts a second. An incident stays for 5 minutes after its last alert, and a timer for 10. | None. This is the load's own state, and it ends. |
+| Pooled JSON buffers | A checkpoint encoded each cluster's incidents as one value, and then all snapshots as one. `encoding/json` keeps such a buffer for as long as anything is encoded, and each checkpoint enlarged another. | Records are encoded singly, and snapshots are streamed. |
+| Copies of the incidents | A checkpoint kept its copy of every cluster until the last was encoded. | Each is released once it is encoded. |
+| Rankings | A scope that had alerted once kept its cache for a whole scan's worth of updates. | A sixteenth of that, until a later alert reads it. |
+
+## Where it ends
+
+Hours do not fit into a run, so two loops ran the engine in virtual time, at a tenth of the reference fleet and rate. Multiply by 100 for ten times the fleet.
+
+| Minute | 0 | 5 | 10 | 20 | 30 | 60 | 120 |
+|---|---|---|---|---|---|---|---|
+| Heaps of the ledgers, with a checkpoint each minute, MiB | 28.0 | | 28.6 | 28.8 | 28.9 | 28.9 | 29.0 |
+| Incidents and timers as the tracker counts them, MiB | 0 | 2.8 | 5.1 | 6.9 | 6.8 | | 6.8 at 145 |
+| The same in a heap profile, without the resolved ones, MiB | | 1.8 | 2.9 | 3.9 | 4.2 | 4.1 | |
+| Rankings before the change, KiB | | 287 | 485 | 665 | 699 | | |
+| After it | | 73 | 72 | 85 | 87 | | |
+
+The ledgers gain 3%, as lists and size classes reach their high-water marks. So fragmentation, the earlier suspect, is small. Incidents are level after 15 minutes. A large cell has fewer than this table
+suggests, because from 5,000 open incidents on, breaches join storms.
+
+Two things still follow the history, within bounds. The index of the log takes about 20 MiB for each GiB of retained small entries. The retention's segments list every epoch, and their number grows with the logarithm of the store's size.
