@@ -21,10 +21,13 @@ import (
 // replayBytesPerLedgerByte is the memory of a replay: a copy of the ledger, its file, and the open intervals.
 const replayBytesPerLedgerByte = 4
 
+// freeBytesPerIndexWorker is about five times the rows, the compressor and the file that a worker holds.
+const freeBytesPerIndexWorker = 512 << 20
+
 var errIndexTurnEnded = errors.New("another node has taken over the index")
 
 // NewIndexTask returns the task that writes the index of the archive in periods of the length period, or does nothing if
-// that is 0. It replays the archive on half of the cores and the host's disk, so a simulation does not run it.
+// that is 0. It replays the archive on up to half of the cores and the host's disk, so a simulation does not run it.
 func (a *Archiver) NewIndexTask(period time.Duration, logger *slog.Logger) fleet.Task {
 	// The store is not asked again before the archive has reached dueTime, unless the clock steps back.
 	var dueTime, previousTime time.Time
@@ -113,6 +116,11 @@ func countIndexPasses(memory api.MemoryStatus, largestLedgerBytes int64) (int, e
 	return int(2*replayBytesPerLedgerByte*memory.LedgerBytes/freeBytes) + 1, nil
 }
 
+// countIndexWorkers returns half of coreCount, or fewer if memory lacks freeBytesPerIndexWorker for each, but at least 1.
+func countIndexWorkers(memory api.MemoryStatus, coreCount int) int {
+	return max(min(coreCount/2, int(getFreeBytes(memory)/freeBytesPerIndexWorker)), 1)
+}
+
 // runIndexWriter passes use a writer without a period.
 func (a *Archiver) runIndexWriter(ctx context.Context, target destination, logger *slog.Logger, use func(*archiveindex.Writer) error) (err error) {
 	defer node.RecoverReplayPanic(&err)
@@ -124,7 +132,9 @@ func (a *Archiver) runIndexWriter(ctx context.Context, target destination, logge
 	if err != nil {
 		return err
 	}
-	passCount, err := countIndexPasses(a.Node.GetHealth().Memory, largestLedgerBytes)
+	memory := a.Node.GetHealth().Memory
+	workerCount := countIndexWorkers(memory, runtime.GOMAXPROCS(0))
+	passCount, err := countIndexPasses(memory, largestLedgerBytes)
 	if err != nil {
 		return err
 	}
@@ -134,7 +144,7 @@ func (a *Archiver) runIndexWriter(ctx context.Context, target destination, logge
 		return err
 	}
 	writer := archiveindex.Writer{
-		Source: node.ArchiveReplay{WorkerCount: max(runtime.GOMAXPROCS(0)/2, 1), ScratchDirectory: directory, ArchiveSource: node.ArchiveSource{
+		Source: node.ArchiveReplay{WorkerCount: workerCount, ScratchDirectory: directory, ArchiveSource: node.ArchiveSource{
 			Store: target.store, Timelines: lineage[:slices.Index(lineage, target.timeline)+1],
 			Warn: func(err error) { logger.Warn("the index of the archive has passed over an object", "error", err) },
 		}},

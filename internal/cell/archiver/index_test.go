@@ -29,3 +29,10 @@ func TestIndexKeepsToTheFreeMemory(t *testing.T) {
 	_, err := countIndexPasses(api.MemoryStatus{LimitBytes: 1000, LedgerBytes: 400}, 200)
 	require.ErrorContains(t, err, "needs 800 bytes, but the ledgers leave 600")
 }
+
+func TestIndexWorkersFollowTheCoresAndTheFreeMemory(t *testing.T) {
+	require.Equal(t, 4, countIndexWorkers(api.MemoryStatus{LimitBytes: 8 << 30}, 8))
+	require.Equal(t, 1, countIndexWorkers(api.MemoryStatus{LimitBytes: 8 << 30}, 1))
+	require.Equal(t, 2, countIndexWorkers(api.MemoryStatus{LimitBytes: 8 << 30, LedgerBytes: 7 << 30}, 64))
+	require.Equal(t, 1, countIndexWorkers(api.MemoryStatus{LimitBytes: 1 << 20, LedgerBytes: 2 << 20}, 64))
+}
