@@ -100,6 +100,7 @@ Each top-level file records one design decision: the problem, every attempt with
 - [The simulator and its ground truth](simulator.md)
 - [Evaluation on every node, or on the leader and one standby](standby-evaluation.md)
 - [Ten times the fleet on one cell](ten-times-the-fleet.md)
+- [Why memory grew with uptime](long-runs.md)
 - [A cell on separate machines: top throughput and latency](throughput.md)
 - [Services, routes, taints and stranded allocations](traffic-capture.md)
 - [Moving a cluster with a two-phase commit](two-phase-moves.md)

@@ -41,7 +41,7 @@ Three nodes with `--memory-limit 3Gi`, which divides the clusters into several r
 | Off | 50 s, 30 s | 21.5, 24.8 ms | 43, 46 ms | 0.8 | 0.9 to 1.1 GiB |
 | On | 50 s, 30 s, 30 s | **351**, 21.5, 26.1 ms | **493**, 42, **232** ms | 1.5 | 1.4 to 1.5 GiB |
 
-The runs alternated. Two of the three with the index had one stall, whose cause was not found. The archive was a directory on the nodes' disk, and the first of them started together with the month's benchmark below.
+The runs alternated. Two of the three with the index had one stall, whose cause was not found then. The archive was a directory on the nodes' disk, and the first of them started together with the month's benchmark below.
 
 On a quiet 32-core machine, with 8 cores for each node, a period of 2 s and three alternating runs of 20 s, there was no such stall. The p99 was 13.9, 14.8 and 14.8 ms without the index, and 15.3, 15.0 and 14.5 ms with it.
 The maximum was 19 to 36 ms, and 31 to 45 ms. The effect on throughput at a backlog was not measured.
@@ -65,4 +65,4 @@ Between the runs, violations after the last listed time became only counted, in 
 - **`report` misses 10 s** with that many violations, because it decodes all of them to count them. Counts in the index of each day would avoid that.
 - A query up to the present replays the last 5 to 10 minutes, which at the reference load is 9 to 18 million actions and over 10 s. The nodes could answer that part.
 - The worst ends read about 1.5 GB, which over a network takes longer than here. Totals for each hour would cut that to a third.
-- One goroutine writes, so a cell with about twice the reference load would fall behind. Nothing pages then, and the commands replay more.
+- One cluster is replayed on one core. The writer also had one goroutine for all of them, until [its stalls were traced](bugs/archive-index-stalls-its-node.md).

@@ -48,3 +48,21 @@ The ledgers gain 3%, as lists and size classes reach their high-water marks. So 
 suggests, because from 5,000 open incidents on, breaches join storms.
 
 Two things still follow the history, within bounds. The index of the log takes about 20 MiB for each GiB of retained small entries. The retention's segments list every epoch, and their number grows with the logarithm of the store's size.
+
+## What the changes gain
+
+Three nodes of 8 cores on a quiet machine, at ten times the fleet for 45 s, with four times the bugs so that incidents build up sooner. Every verdict was verified. The runs alternated, and differ in the headroom and the rankings.
+Both builds stream their checkpoints.
+
+| | p99, ms | Peak of the leader, MiB | Of the followers | Collections of the leader |
+|---|---|---|---|---|
+| Before | 119, 81, 80 | 3,985, 3,860, 3,891 | 3,824 to 3,887 | 24 to 27 |
+| After | 106, 77, 81 | 3,923, 3,819, 3,829 | 3,606 to 3,823 | 30 to 31 |
+
+The first pair had 10 to 12 s of stolen CPU time. The smaller headroom costs no latency that shows. It saves little this early, because the leader's headroom is still that of two seconds of its allocations.
+It was not timed with 10,000 clusters or in a storm. A node that allocates 640 MiB/s keeps the whole factor.
+
+## The tail
+
+The pacing of 600 sources makes the median 39 ms, and the p99 about 72 ms. Marking takes 40 to 93 ms, every 2 to 4 s. The 7% of the alerts that meet the leader's marking had a p99 of 90 to 235 ms, and the others one of 71 to 101.
+No alert waited for a checkpoint in a way that shows: the p99 during the leader's was 69 to 118 ms. So the tail follows the time of marking, and with it the incidents.

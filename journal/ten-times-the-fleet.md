@@ -179,4 +179,4 @@ One run at commit b0867117, with TLS and tokens: three nodes and three generator
 | p99 of generator 1, in ms | 143 | 177 | 109 | 347 | 220 | 236 | 326 | 253 | 257 | 674 |
 
 **The targets of 100 ms and 4 GiB were missed.** The p99 fell from 2.3 s, but it still grows with time, and so does the memory: a node had 3.4 GiB resident at the start and 4.8 to 4.9 GiB at the end, with a peak of 5.1 GiB.
-The peaks above 2 s were each seen by one generator only, and are as long as that generator's own delay. The leader's machine was 65% busy. No profile was taken, so the cause of the growth is not known; the open incidents are the suspect again.
+The peaks above 2 s were each seen by one generator only, and are as long as that generator's own delay. The leader's machine was 65% busy. No profile was taken then. [A later one](long-runs.md) has the causes.

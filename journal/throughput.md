@@ -134,9 +134,10 @@ They ran on new VMs, up to 16 cells side by side, and the ten-cell runs on a bui
   wait for marking. Three other cells then ran each variant for 20 s. The p99 was 50, 101 and 60 ms as built; 51, 79 and 57 when the
   goal falls only right after a collection; and 52, 80 and 56 with `GOGC=50`. None had the tail, and `baseline` has it too, so
   the guess is not confirmed and **the cause is unknown**. `GOGC=50` did lower the peak memory from 1,400 to 950 MiB.
-- **A checkpoint of one very large cluster can stall a node** for over a second. Not fixed. The likely cause is that a
-  cluster's ledger is encoded into one growing buffer, here 150 MB, and new memory is slow on these VMs. Streaming it in
-  bounded records would avoid that.
+- **A checkpoint of one very large cluster can stall a node** for over a second. The likely cause was that a
+  cluster's ledger was encoded into one growing buffer, here 150 MB, and new memory is slow on these VMs. Checkpoints have since
+  read the ledger's pages in place, and stream bounded records. For the 1.48M objects of `hot-cluster`, `BenchmarkCheckpoint` at 57484ef7 stops
+  the cluster for 1.5 ms, and writes 210 MB beside the evaluation with 13 MB of allocations.
 - **Compression is not needed at 1M/s.** One run without it checked 1.08M a second.
 - **Lost runs.** The script restarted the cells on a fixed schedule that was too short for the first round. That cut off
   one reference run, three sustained runs (1M/s; 900,000/s, which had checked 846,000 a second; JSON, 679,000), the first
