@@ -135,6 +135,9 @@ type localAgent struct {
 }
 
 func newLocalAgent(options client.Options, settings AgentSettings) (localAgent, error) {
+	if settings.ClosesIdleConnections {
+		options.Logger = nil // Thousands of agents would each warn of the same outage.
+	}
 	created, err := client.New(options)
 	return localAgent{created, settings}, err
 }

@@ -46,6 +46,8 @@ type Batch struct {
 	// SkipsActions must be set if Body has a snapshot or starts an epoch. A cell that is restored from its archive then gets the
 	// batch only after the actions that the client sends again. EncodeBatches sets it.
 	SkipsActions bool
+	// HasOnlyHeartbeats may be set if Body has no other action. The batch is then hedged later. EncodeBatches sets it.
+	HasOnlyHeartbeats bool
 	// expectedGrant, if it is set, is sent as api.HeaderExpectedGrant.
 	expectedGrant string
 	// routes is a cell map by which all clusters of Body have one owner, or nil.
@@ -60,6 +62,7 @@ type Batch struct {
 // that was read from a valid line, which may have a shorter spelling, such as prevVersion.
 func (b *Batch) appendAction(a *action.Action) {
 	previous := *b
+	b.HasOnlyHeartbeats = a.IsHeartbeat() && (b.HasOnlyHeartbeats || len(b.Body) == 0)
 	b.Body = b.Encoding.AppendAction(b.Body, a)
 	if b.Encoding != EncodingJSON || len(b.Body)-len(previous.Body) <= action.MaxLineBytes {
 		return

@@ -24,6 +24,12 @@ const (
 	hedgeDelayPerMiB = 100 * time.Millisecond
 	// bulkHedgeFactor makes hedges of bulk batches rare, because each costs the cell as much as many live batches.
 	bulkHedgeFactor = 3
+	// A cell that paces its sources has so many that their hedges can saturate it, whatever the budget of each. So a hedge
+	// waits for pacedHedgeFactor batch intervals (journal/agent-hedges.md).
+	pacedHedgeFactor = 2
+	// heartbeatHedgeDelay exceeds the time for which a node with many clusters holds heartbeats back, and leaves the hedge
+	// half of heartbeatLifetime. No alert waits for a heartbeat.
+	heartbeatHedgeDelay = 450 * time.Millisecond
 	// maxLostHedges is the number of hedges in a row that a node must lose to be avoided. One lost packet causes one.
 	maxLostHedges = 2
 	// The hedge budget gains one hedge in each hedgeBudgetInterval, up to hedgeBudgetBurst. Hundreds of clients hedge at
@@ -173,6 +179,14 @@ func (p *nodePool) orderNodes(r *request) []*node {
 	return slices.Concat(healthy[start:], healthy[:start], overloaded, avoided)
 }
 
+// findHealthyLeader returns nil if no leader is known, or if it is avoided.
+func (p *nodePool) findHealthyLeader() *node {
+	if leader := p.leadership.getLeader(); leader != nil && !leader.isAvoided() {
+		return leader
+	}
+	return nil
+}
+
 // probeReadiness restores n if it is ready, so that no action is delayed to find that out.
 func (p *nodePool) probeReadiness(n *node) {
 	probe := &request{method: http.MethodGet, path: "/readyz", timeout: probeInterval}
@@ -183,8 +197,11 @@ func (p *nodePool) probeReadiness(n *node) {
 }
 
 // computeHedgeDelay follows the observed latency, so that a busy cell does not get every batch twice.
-func (p *nodePool) computeHedgeDelay(bodyBytes int) time.Duration {
-	minDelay := p.client.options.HedgeDelay
+func (p *nodePool) computeHedgeDelay(bodyBytes int, hasOnlyHeartbeats bool) time.Duration {
+	minDelay := max(p.client.options.HedgeDelay, pacedHedgeFactor*time.Duration(p.batchInterval.Load()))
+	if hasOnlyHeartbeats && p.findHealthyLeader() != nil {
+		minDelay = max(minDelay, heartbeatHedgeDelay)
+	}
 	adaptiveDelay := max(minDelay, 2*time.Duration(p.averageLatency.Load()))
 	if bodyBytes >= minBulkBytes {
 		adaptiveDelay *= bulkHedgeFactor

@@ -159,7 +159,7 @@ func (c *Client) postBatch(ctx context.Context, pool *nodePool, batch Batch) err
 
 // postToPool takes the size of the body before compression as bodyBytes.
 func postToPool(ctx context.Context, pool *nodePool, batch Batch, bodyBytes int) error {
-	hedgeDelay := pool.computeHedgeDelay(bodyBytes)
+	hedgeDelay := pool.computeHedgeDelay(bodyBytes, batch.HasOnlyHeartbeats)
 	r := &request{
 		method:        http.MethodPost,
 		path:          "/v1/actions",

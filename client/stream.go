@@ -213,7 +213,10 @@ func (s *actionStream) attemptBatch(ctx context.Context, p *nodePool, n *node, r
 	if err != nil {
 		return nil, fmt.Errorf("%s: %w", n.url, err)
 	}
-	p.batchInterval.Store(int64(time.Duration(reply.IntervalMilliseconds) * time.Millisecond))
+	// A follower that gets only hedges knows nothing of the leader's load.
+	if leader := p.findHealthyLeader(); leader == nil || leader == n {
+		p.batchInterval.Store(int64(time.Duration(reply.IntervalMilliseconds) * time.Millisecond))
+	}
 	if reply.Code != http.StatusOK {
 		return nil, newStatusError(n.url, int(reply.Code), reply.payload)
 	}

@@ -190,6 +190,7 @@ func (d *dispatcher) sendBatch(ctx context.Context, batch client.Batch, maxVersi
 func (d *dispatcher) sendHeartbeat(ctx context.Context) {
 	heartbeat := action.Action{Cluster: d.stream.cluster.Name, Version: d.lastVersion, Body: &action.Heartbeat{}}
 	batch := d.buildBatch(d.stream.options.Encoding.AppendAction(nil, &heartbeat))
+	batch.HasOnlyHeartbeats = true
 	d.requests.Go(func() error {
 		ctx, cancel := context.WithTimeout(ctx, heartbeatInterval)
 		defer cancel()
