@@ -7,6 +7,7 @@ Each top-level file records one design decision: the problem, every attempt with
 - [Scopes, sign-in and service accounts](access.md)
 - [Action encodings](action-encodings.md)
 - [The vocabulary for GPU clouds](action-vocabulary.md)
+- [The hedges of 10,000 agents](agent-hedges.md)
 - [Kubernetes agent: memory](agent-memory.md)
 - [What an alert costs in a step](alert-evaluation.md)
 - [What an alert costs every node](alert-cost.md)

@@ -1,0 +1,32 @@
+# The hedges of 10,000 agents
+
+## The problem
+
+Once the [generator](load-generator.md) let 10,000 agents know all three nodes, their p99 was 2,230 ms, against 250 to 423 ms when they knew only the leader
+([the table](where-the-time-goes.md#the-table-after-release-030-at-57484ef7)). The target is 100 ms. Three things in the client add work just when the leader is behind:
+
+- Each client may hedge four batches at once and two a second, after 20 ms. For 10,000 clients that is 40,000 at once, more than a second of the whole load.
+  A follower forwards the copy to the same leader. Two lost hedges make a client close its stream to the leader and probe it.
+- A node with many clusters holds heartbeats back for up to 400 ms, behind the actions. The clients took that for a failure, and hedged them.
+- Every reply set the batch interval. A follower, which gets only hedges, asks for none, so a hedge that won ended the leader's pacing.
+
+## The change
+
+A hedge waits for at least two of the batch intervals that the leader asks for, so 100 ms in a cell that paces at its limit, and 20 ms as before in one that does not pace.
+Heartbeats to a healthy leader are hedged after 450 ms. A follower's interval counts only while no healthy leader is known.
+
+The cost: in a paced cell, a paused leader or a lost packet is noticed up to 80 ms later. A killed leader resets its connections, and is left at once. Agents of release 0.3.0 keep their behaviour.
+
+## Attempts
+
+2,000 agents at 5,000 actions/s for 10 s, against 57484ef7, on a machine with a load average of 170. Seeds 1 to 3, alternated, all verified. The frames include those that open the streams.
+
+| Client | Acknowledged frames on all nodes | p99, ms |
+|---|---|---|
+| Before | 99,000, 97,000, 99,000 | 577, 1,241, 637 |
+| After | 70,000, 73,000, 72,000 | 897, 143, 184 |
+
+## What stands in the way
+
+Without any hedge, the p99 was already 203 to 283 ms ([10,000 clusters](many-clusters.md#what-still-stands-in-the-way-1)): the leader's collections, and 16 µs of its loop for each of 37,000 requests a second.
+A profile of one node found no large item in the streams themselves besides their system calls. The pacing alone takes 50 of the 100 ms.
