@@ -71,3 +71,19 @@ Three changes remove waits instead of work. On a busy host, a thread that is wok
 - The publisher started four decoders for each run of entries, and waited for the slowest. Now a run that has to queue is decoded, and its lines are encoded, by one goroutine meanwhile. An idle publisher does that itself, and so it does with a block whose compression has not begun.
 - A follower of the feed took the store's read lock three times for each scan. Go's `RWMutex` makes the next writer wait for each reader that the previous one has blocked. Followers now load an immutable view.
 - Every result with alerts woke the notifier, which takes the tracker's mutex. That now happens only if a webhook gets each alert.
+
+## Result
+
+The benchmark above, in µs of CPU time for an alert. Both builds ran at the same time, three times, on a 32-core AMD EPYC VM that other jobs kept busy. Each row includes decoding.
+
+| Stage | 57484ef7 | After |
+|---|---|---|
+| Decoding | 9.0, 8.0, 8.0 | 7.0, 6.7, 7.5 |
+| Verdict store | 85, 81, 81 | 45, 46, 45 |
+| Incidents | 34, 37, 35 | 28, 26, 23 |
+| **All, with one decoding** | **109** | **64** |
+| The store on disk, MiB | 102 | 151 |
+
+That is still four times the roofline, and no part stands out. In one profile of the store, decoding took 7.0 µs, the line and its terms 7.6, indexing 3.8, S2 3.0, Pebble 4.9, the version maps 2.2 and the collector 2.6.
+In a backlog, about 6 µs of that is serial. The incidents' 18 µs are all serial: 5 to build an alert's breaches, 4 to update members, 2.5 to find the covering incident and 2 to merge tenants.
+An alert still allocates 22 KB, as `api.Alert`, line and breach. Less than that needs the store and the incidents to read the binary form directly, which would be a second copy of every field's logic.
