@@ -17,6 +17,9 @@ whose cluster then waited for good.
 **Fix.** Each call of a ledger may list an eighth of what is free below the limit in the log. A further condition is a bit in its subject's result, and one condition for each rule counts those.
 A snapshot and a rebuild spend the budget in the order of the keys, because the order of the records differs between nodes. A loaded ledger lists exactly the stored conditions, so the file's format is unchanged.
 
+The bits of the subjects still double a ledger of plain pods. In 768 MiB, a snapshot of 2 million peaked at 671 MiB, and one of 3 million exceeded the container. So under own rules a new snapshot may take
+only half of the ledgers' limit. A label that every pod breaks can still double a ledger that has grown to its limit; that was not measured.
+
 **A log of feature version 3** has digests that cover the keys of the conditions, so it lists them all. A snapshot there that at least doubles its ledger is first evaluated in a ledger of its own, and waits until
 three times the size of its conditions is free. That stops one cluster instead of the cell: on a directory on which release 0.3.0 was killed at 768 MiB, the node peaked at 183 MiB and checked
 another cluster. With a limit of 6 GiB it took the step, at a peak of 2,640 MiB for 716 MiB of ledger. Any other action of such a log is still unbounded.

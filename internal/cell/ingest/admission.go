@@ -52,6 +52,8 @@ type Limits struct {
 	LedgerBytes, TotalLedgerBytes int64
 	// IncidentBytes is the part of TotalLedgerBytes that incidents take, and CopyBytes that of the ledgers that queries have copied.
 	IncidentBytes, CopyBytes int64
+	// HasOwnRules says that each object of a snapshot can get a result of own rules, which is about as large as it is.
+	HasOwnRules bool
 }
 
 // Cell is a node's knowledge of its cell.

@@ -151,6 +151,9 @@ func (l Limits) checkSnapshot(epoch string, snapshotBytes int64) error {
 		return fmt.Errorf("%w: the snapshot of cluster %s could need %s, above %s", ErrTooLarge, epoch, formatBytes(snapshotBytes), l.describeLedgerLimit())
 	case snapshotBytes > l.TotalLedgerBytes/10*9:
 		return fmt.Errorf("%w: the snapshot of cluster %s could need %s, nearly all of %s", ErrTooLarge, epoch, formatBytes(snapshotBytes), l.describeTotalLimit())
+	case l.HasOwnRules && snapshotBytes > l.TotalLedgerBytes/2:
+		return fmt.Errorf("%w: the snapshot of cluster %s could need %s, and as much again if it breaks own rules, above %s",
+			ErrTooLarge, epoch, formatBytes(snapshotBytes), l.describeTotalLimit())
 	}
 	return nil
 }

@@ -193,7 +193,7 @@ func (a *admission) GetLimits() ingest.Limits {
 	return ingest.Limits{
 		Disk: a.disk.getCellLevel(), IsDiskNearReserve: a.disk.isCellNearReserve(), ClusterCount: a.options.MaxClusters,
 		LedgerBytes: a.pipeline.GetState().Config.Limits.GetLedgerBytes(), TotalLedgerBytes: a.options.getTotalLedgerBytes(),
-		IncidentBytes: a.getExcessIncidentBytes(), CopyBytes: a.getExcessCopyBytes(),
+		IncidentBytes: a.getExcessIncidentBytes(), CopyBytes: a.getExcessCopyBytes(), HasOwnRules: len(a.pipeline.GetState().Config.OwnRules) > 0,
 	}
 }
 

@@ -251,6 +251,15 @@ func buildPodSnapshot(name string, podCount int64) action.Action {
 	return action.Action{Cluster: name, Version: 1, Body: snapshot}
 }
 
+func TestSnapshotUnderOwnRulesNeedsRoomForTheirResults(t *testing.T) {
+	c := startSmallCell(t, FeatureVersion)
+	require.NoError(t, c.applyConfig("n1", buildPodRules(1, "pod.name == 'absent'"), 1))
+	snapshot := buildPodSnapshot(testCluster, 30_000)
+	require.ErrorContains(t, c.submitActions("n1", snapshot), "as much again if it breaks own rules")
+	require.NoError(t, c.applyConfig("n1", &config.Config{}, 2))
+	require.NoError(t, c.submitActions("n1", snapshot))
+}
+
 func TestSnapshotOfAnEarlierFeatureVersionWaitsForTheMemoryOfItsFindings(t *testing.T) {
 	c := startSmallCell(t, feature.Release030)
 	require.NoError(t, c.applyConfig("n1", buildPodRules(24, "cluster == 'compliant'"), 1))

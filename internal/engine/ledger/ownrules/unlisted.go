@@ -81,13 +81,32 @@ func (s *Set) selectUnlisted(view *subjectView, kind rules.ObjectKind, before re
 // the order of Contents.VisitAll differs between nodes.
 func (s *Set) visitInListingOrder(kind rules.ObjectKind, evaluate func(key string)) {
 	s.isRelisting, s.isDeferring = true, s.budgetBytes > 0
-	s.contents.VisitAll(kind, func(key, _ string) { evaluate(key) })
+	maxListedCount := int(s.budgetBytes / conditionBytes)
+	s.contents.VisitAll(kind, func(key, _ string) {
+		if evaluate(key); len(s.deferredKeys)/2 > maxListedCount {
+			s.truncateDeferred(maxListedCount, evaluate)
+		}
+	})
+	s.truncateDeferred(maxListedCount, evaluate)
 	s.isDeferring = false
-	slices.Sort(s.deferredKeys)
 	for _, key := range s.deferredKeys {
 		evaluate(key)
 	}
 	s.isRelisting, s.deferredKeys = false, nil
+}
+
+// truncateDeferred sorts the deferred subjects, and evaluates those after the first keptCount without a budget.
+func (s *Set) truncateDeferred(keptCount int, evaluate func(key string)) {
+	slices.Sort(s.deferredKeys)
+	if len(s.deferredKeys) <= keptCount {
+		return
+	}
+	budgetBytes := s.budgetBytes
+	s.budgetBytes, s.isDeferring = 0, false
+	for _, key := range s.deferredKeys[keptCount:] {
+		evaluate(key)
+	}
+	s.budgetBytes, s.isDeferring, s.deferredKeys = budgetBytes, true, s.deferredKeys[:keptCount]
 }
 
 // reportUnlisted is report.Evaluate for a condition that is unlisted before or after the change.
