@@ -251,6 +251,18 @@ func buildPodSnapshot(name string, podCount int64) action.Action {
 	return action.Action{Cluster: name, Version: 1, Body: snapshot}
 }
 
+func TestOpenBugResultsOfOwnRulesDoubleAFullLedger(t *testing.T) {
+	c := startSmallCell(t, FeatureVersion)
+	require.NoError(t, c.applyConfig("n1", buildPodRules(1, "!has(pod.namespace)"), 1))
+	last := c.fillLedger(testCluster)
+	actions := buildRemovals(last, 1, 1, 1)
+	actions[0].Body = &action.PutNamespace{Name: buildBind(0).Namespace}
+	require.NoError(t, c.submitActions("n1", actions...))
+	c.RunFor(5 * time.Second)
+	require.Greater(t, c.nodes["n1"].Status().Memory.LedgerBytes, int64(smallMemoryLimitBytes/8*5), "the bug is fixed: remove its known issue")
+	t.Skip("expected failure")
+}
+
 func TestSnapshotUnderOwnRulesNeedsRoomForTheirResults(t *testing.T) {
 	c := startSmallCell(t, FeatureVersion)
 	require.NoError(t, c.applyConfig("n1", buildPodRules(1, "pod.name == 'absent'"), 1))
