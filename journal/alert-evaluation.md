@@ -48,7 +48,7 @@ Each row includes those above it. The times are the median and the range of five
 | A step prefetches the cluster's fixed state, and scans only the rules that have had conditions | 2,686 (2,432 to 2,746) | 8.0; 54 | 6,002 (5,725 to 6,356) | 7.9; 70 |
 | Each text takes one allocation, and views and short lists none | **2,389** (2,118 to 2,475) | 7.5; 47 | **6,189** (5,432 to 6,312) | 7.6; 61 |
 
-So the largest cluster takes 31% less, and the others 16%. The last two rows also decode each cluster's block just before its step, as a node does, which favors them a little.
+So the largest cluster takes 31% less, and the others 16%. The gain depends on the load of the machine: two later pairs of runs of the largest cluster had 2,336 and 2,582 ms before, and 2,042 and 2,166 after, or 14% less. The last two rows also decode each cluster's block just before its step, as a node does, which favors them a little.
 
 The first change gained nothing by itself, for two reasons. A node's three counters each rebuilt their list whenever a tenant came or went. And a network link has over 1,000 tenants,
 so its holders' tenants were often beyond the end of the list, which was then copied and sorted for nothing.
