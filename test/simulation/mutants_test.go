@@ -38,7 +38,7 @@ var mutants = []struct{ name, file, original, replacement string }{
 	{"checkpoint ignores the peer's truncated log", "node/checkpoint_commit.go", "group < len(j.requestedIndexes)", "false"},
 	{"download replaces later steps", "node/catchup.go", "peer.Checkpoint.StepCount > l.countLocalSteps()", "true"},
 	{"rejected proposal is not repeated", "pipeline/proposer.go", "r.attempt == result.attempt && r.published.Step < result.lastStep", "false"},
-	{"followers never propose", "pipeline/proposer.go", "return max(dueAt, r.movedAt) + followerDelay", "return notDue"},
+	{"followers never propose", "pipeline/proposer.go", "return max(dueAt, movedAt) + delay, isUrgent", "return max(notDue, movedAt, delay), isUrgent"},
 	{"digests are not compared", "pipeline/verification.go", "case r.compared == target:", "case true:"},
 	{"disputed window stays checked", "pipeline/publisher.go", "if effects.Dispute != nil {", "if false {"},
 	{"dispute ends with its first part", "pipeline/verification.go", "	if isLast {", "	if true {"},

@@ -39,6 +39,8 @@ type controlReader struct {
 	isReading                        bool
 	// stagedCount is the number of tasks whose second stage is for Workers.Observe. observingCount of them are there.
 	stagedCount, observingCount int
+	// observingBytes is the part of publishingBytes in the tasks of observingCount.
+	observingBytes int
 	// isBlockWriteDue is set from the end of a task that has left unwritten blocks until writeAlertBlocks.
 	isBlockWriteDue bool
 	// awaited is set while the publisher waits for verdicts that the node has yet to fetch.
@@ -166,7 +168,7 @@ func (p *Pipeline) publish(accepted []control.Effects, byteCount int) {
 	c.publishingTasks++
 	var published publication
 	var runners []*runner
-	p.submitStages(byteCount >= minStagedBytes, func(trailing *trailingCalls) error {
+	p.submitStages(byteCount, func(trailing *trailingCalls) error {
 		err := p.publisher.applyAll(accepted, decode, &published, trailing)
 		published.hasUnwrittenBlocks = p.publisher.store.HasUnwrittenBlocks()
 		runners = make([]*runner, len(published.results))

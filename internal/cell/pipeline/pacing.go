@@ -14,8 +14,11 @@ const (
 	// way through the log, up to maxStormWindowBytes.
 	stormQueueBytes     = 768 << 10
 	maxStormWindowBytes = 4 << 20
-	// stormEntryBytes replaces entryBytes. Entries are encoded one at a time, and shrink to about a fifth.
-	stormEntryBytes = 1 << 20
+	// stormEntryBytes replaces entryBytes. Encoding divides it by about encodingDivisor. One entry is encoded while the next
+	// waits, so that the worker does not wait for the loop.
+	stormEntryBytes    = 1 << 20
+	encodingDivisor    = 5
+	maxEncodingEntries = 2
 	// A storm starts when a cluster's steps with alerts exceed stormBytesPerSecond, about 30 alerts, by stormBurstBytes.
 	// It ends at most 2 s after their rate has fallen to 0.
 	stormBytesPerSecond = 128 << 10
@@ -25,6 +28,10 @@ const (
 	stormInterval = 5 * time.Millisecond
 	// stormFollowerDelay replaces followerDelay. A leader can hold a storm's result for a turn of all others.
 	stormFollowerDelay = 200 * time.Millisecond
+	// Equal turns would leave all of a shortage to the largest storm. So the storms whose oldest unpublished input has waited
+	// for lateInputAge are served by that input's age, but at most maxTurnLead before their turns (journal/busy-host.md).
+	lateInputAge = 100 * time.Millisecond
+	maxTurnLead  = 700 * time.Millisecond
 )
 
 // stormMeter is a leaky bucket of the steps of one cluster that have alerts.
@@ -43,11 +50,30 @@ func (m *stormMeter) isStorming() bool { return m.level > stormBurstBytes }
 
 // hasStormCapacity reports whether a further entry may have results of storms.
 func (q *proposer) hasStormCapacity() bool {
-	byteCount := q.pipeline.control.publishingBytes
+	c := &q.pipeline.control
+	// The publisher's second stage has a queue of its own, so that it is not idle while an entry is on its way.
+	byteCount, encodingCount := c.publishingBytes-min(c.observingBytes, stormQueueBytes), 0
 	for _, proposed := range q.open {
-		byteCount += proposed.byteCount
+		byteCount += proposed.byteCount + proposed.encodingBytes/encodingDivisor
+		if proposed.encodingBytes > 0 {
+			encodingCount++
+		}
 	}
-	return byteCount < q.window.getBytes()
+	return byteCount < q.window.getBytes() && encodingCount < maxEncodingEntries
+}
+
+// getLateTime returns when the runner's oldest unpublished input reaches lateInputAge, or notDue.
+func (r *runner) getLateTime() time.Duration {
+	if len(r.unpublished.spans) == 0 {
+		return notDue
+	}
+	return r.unpublished.spans[0].addedAt + lateInputAge
+}
+
+// getEarliestTurn returns the earliest time at which a runner in a storm may be scheduled. Unless its input is late, that
+// follows every runner that was due for the last entry.
+func (q *proposer) getEarliestTurn(r *runner) time.Duration {
+	return min(max(r.getLateTime(), q.servedAt-maxTurnLead), q.servedAt+time.Nanosecond)
 }
 
 // stormWindow sizes the window by the bandwidth-delay product of the control log, so that neither a slow disk nor a
@@ -73,7 +99,7 @@ func (w *stormWindow) getBytes() int { return min(stormQueueBytes+w.transitBytes
 // appendStormingRunners removes from their queue the runners in a storm that the next entry can take, in the order of
 // their turns. On the leader, those that are due soon accompany one that is due.
 func (q *proposer) appendStormingRunners(due []*runner, now time.Duration) []*runner {
-	if !q.hasStormCapacity() {
+	if now < q.gatheringUntil || !q.hasStormCapacity() {
 		return due
 	}
 	latest, isLeader := now, q.isLeader()

@@ -3,6 +3,7 @@ package pipeline
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -31,6 +32,9 @@ type pacedLeader struct {
 	callbacks []func(uint64, error)
 	// timers has the callbacks of PostAfter, which run only if a test calls them.
 	timers []func()
+	// If holdsEncodings is set, encodings has the tasks of the worker, which run only if a test calls them.
+	holdsEncodings, isFollower bool
+	encodings                  []func()
 }
 
 func newPacedLeader(t *testing.T) *pacedLeader {
@@ -50,11 +54,22 @@ func (l *pacedLeader) PostAfter(_ time.Duration, callback func()) {
 }
 
 func (l *pacedLeader) Submit(task, completion func()) {
-	task()
-	completion()
+	encode := func() {
+		task()
+		completion()
+	}
+	if l.holdsEncodings {
+		l.encodings = append(l.encodings, encode)
+	} else {
+		encode()
+	}
 }
 
-func (*pacedLeader) GetLeadership(int) replica.Leadership { return replica.Leadership{IsLocal: true} }
+func (l *pacedLeader) GetLeadership(int) replica.Leadership {
+	return replica.Leadership{IsLocal: !l.isFollower}
+}
+
+func (*pacedLeader) GetCommitIndex(int) uint64 { return 0 }
 
 func (l *pacedLeader) Propose(_ int, data []byte, done func(uint64, error)) {
 	l.callbacks = append(l.callbacks, done)
@@ -175,4 +190,62 @@ func TestStormWindowGrowsWithTheDelayOfTheLog(t *testing.T) {
 	require.InEpsilon(t, stormQueueBytes+bytesPerSecond/10, runFor(100*time.Millisecond), 0.01)
 	require.Equal(t, maxStormWindowBytes, runFor(time.Hour))
 	require.InEpsilon(t, stormQueueBytes+bytesPerSecond/1000, runFor(time.Millisecond), 0.01)
+}
+
+func TestEncodingAStormDelaysNoOtherClusterAndKeepsItsOwnOrder(t *testing.T) {
+	leader := newPacedLeader(t)
+	leader.holdsEncodings = true
+	for _, name := range []string{"first", "second", "third"} {
+		leader.addSteps(name, 1, 2*stormBurstBytes)
+		require.Empty(t, leader.advanceBy(stormInterval))
+	}
+	require.Len(t, leader.encodings, maxEncodingEntries)
+	leader.addSteps("healthy", 1, 2000)
+	require.Equal(t, []string{"healthy"}, leader.advanceBy(0))
+
+	leader.pipeline.runners["second"].storm = stormMeter{}
+	leader.addSteps("second", 1, 2000)
+	require.Empty(t, leader.advanceBy(0), "its earlier step is not proposed yet")
+	for index := 0; index < len(leader.encodings); index++ {
+		leader.encodings[index]()
+	}
+	require.Equal(t, []string{"first", "second", "second", "third"}, leader.proposedNames)
+}
+
+func TestStormWithLateInputGoesFirstForAtMostItsLead(t *testing.T) {
+	const interval = 50 * time.Millisecond
+	leader := newPacedLeader(t)
+	leader.now = time.Minute
+	leader.pipeline.proposer.servedAt = leader.now
+	leader.addSteps("small", 1, 2*stormBurstBytes)
+	leader.addSteps("large", 0, 0)
+	leader.pipeline.runners["large"].unpublished.add(backlogSpan{addedAt: time.Second})
+	leader.addSteps("large", 2*int(maxTurnLead/interval), stormEntryBytes)
+	for !slices.Contains(leader.advanceBy(interval), "small") {
+		require.Equal(t, []string{"large"}, leader.proposedNames)
+		leader.pipeline.proposer.open = nil
+	}
+	require.InDelta(t, maxTurnLead, leader.now-time.Minute, float64(2*interval))
+}
+
+func TestFollowerLeavesAStormToALeaderThatPublishesOthers(t *testing.T) {
+	for _, expected := range []time.Duration{stormFollowerDelay, stormFollowerDelay + maxTurnLead} {
+		follower := newPacedLeader(t)
+		follower.isFollower = true
+		follower.addSteps("storm", 1, 2*stormBurstBytes)
+		for len(follower.advanceBy(stormInterval)) == 0 {
+			if expected > stormFollowerDelay {
+				follower.pipeline.proposer.stormMovedAt = follower.now
+			}
+		}
+		require.InDelta(t, expected, follower.now, float64(stormInterval))
+	}
+}
+
+func TestSecondStageOfThePublisherHasABoundedQueueBesideTheWindow(t *testing.T) {
+	p := newPacedLeader(t).pipeline
+	p.control.publishingBytes, p.control.observingBytes = stormQueueBytes, stormQueueBytes
+	require.True(t, p.proposer.hasStormCapacity())
+	p.control.publishingBytes, p.control.observingBytes = 2*stormQueueBytes, 2*stormQueueBytes
+	require.False(t, p.proposer.hasStormCapacity())
 }

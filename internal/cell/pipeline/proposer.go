@@ -58,7 +58,9 @@ type proposalState struct {
 	scheduledAt time.Duration
 	// isInStormQueue says whether the runner was last scheduled in proposer.storming.
 	isInStormQueue bool
-	storm          stormMeter
+	// isEncoding is set while a worker encodes steps of the runner, which later ones must not overtake.
+	isEncoding bool
+	storm      stormMeter
 }
 
 func (r *runner) restartProposals() {
@@ -106,22 +108,24 @@ func (r *runner) getDueTime(isLeader bool) (dueAt time.Duration, isUrgent bool) 
 		interval = r.pipeline.proposer.getQuietResultInterval()
 	}
 	dueAt, isUrgent = steps[0].readyAt+interval, r.urgentStep >= steps[0].To.Step
-	delay := followerDelay
+	delay, movedAt := followerDelay, r.movedAt
 	switch {
 	case isUrgent && r.storm.isStorming():
-		dueAt, delay = steps[0].readyAt+stormInterval, stormFollowerDelay
+		dueAt, delay = min(steps[0].readyAt+stormInterval, r.getLateTime()), stormFollowerDelay
+		// While the leader publishes other storms, this one may only be waiting for its turn.
+		movedAt = max(movedAt, min(r.pipeline.proposer.stormMovedAt, movedAt+maxTurnLead))
 	case isUrgent:
 		dueAt = min(dueAt, r.urgentAt)
 	}
 	if isLeader {
 		return dueAt, isUrgent
 	}
-	return max(dueAt, r.movedAt) + delay, isUrgent
+	return max(dueAt, movedAt) + delay, isUrgent
 }
 
 // proposer proposes the runners' steps to the control log.
 //
-// Invariant: each runner with unproposed steps is scheduled, and not later than it is due or was last served.
+// Invariant: each runner with unproposed steps is scheduled unless it has isEncoding, and not later than it is due or was last served.
 type proposer struct {
 	pipeline *Pipeline
 	// The queues are served in this order. storming has the urgent runners that are in a storm.
@@ -131,9 +135,11 @@ type proposer struct {
 	// timerAt is the time of the earliest scheduled timer.
 	timerAt time.Duration
 	open    []*proposal
-	// isEncoding is set while a worker has the last element of open.
-	isEncoding bool
-	window     stormWindow
+	// stormMovedAt is when the published position of a cluster in a storm last changed.
+	stormMovedAt time.Duration
+	// gatheringUntil is stormInterval after the last entry that has left no step of its storms.
+	gatheringUntil time.Duration
+	window         stormWindow
 	// isDiskLow is the last argument of SetDiskLow.
 	isDiskLow bool
 }
@@ -147,6 +153,8 @@ type proposal struct {
 	results   []proposedResult
 	byteCount int
 	hasStorm  bool
+	// encodingBytes is the size of the steps while a worker encodes them, and otherwise 0.
+	encodingBytes int
 }
 
 type proposedResult struct {
@@ -174,6 +182,9 @@ func (q *proposer) hasCapacity() bool {
 	openCount, openBytes := 0, 0
 	for _, proposed := range q.open {
 		if !proposed.hasStorm {
+			if proposed.encodingBytes > 0 {
+				return false
+			}
 			openCount, openBytes = openCount+1, openBytes+proposed.byteCount
 		}
 	}
@@ -182,15 +193,17 @@ func (q *proposer) hasCapacity() bool {
 
 // addRunner must be called when r may have become due earlier.
 func (q *proposer) addRunner(r *runner) {
+	if r.isEncoding {
+		return
+	}
 	dueAt, isUrgent := r.getDueTime(q.isLeader())
-	queue := &q.regular
+	queue, earliest := &q.regular, q.servedAt
 	if isUrgent && r.storm.isStorming() {
-		// Its turn follows that of every runner that was due for the last entry.
-		queue, dueAt = &q.storming, max(dueAt, q.servedAt+time.Nanosecond)
+		queue, earliest = &q.storming, q.getEarliestTurn(r)
 	} else if isUrgent {
 		queue = &q.urgent
 	}
-	if dueAt = max(dueAt, q.servedAt); dueAt != notDue && (r.scheduledIn != queue || dueAt < r.scheduledAt) {
+	if dueAt = max(dueAt, earliest); dueAt != notDue && (r.scheduledIn != queue || dueAt < r.scheduledAt) {
 		queue.push(r, dueAt)
 		r.isInStormQueue = queue == &q.storming
 	}
@@ -207,7 +220,7 @@ func (q *proposer) reschedule() {
 // getNextTime returns a time before which no runner is due, unless the window of storms opens.
 func (q *proposer) getNextTime() time.Duration {
 	next := min(q.urgent.getFirstTime(), q.regular.getFirstTime())
-	if stormTime := q.storming.getFirstTime(); stormTime < next && q.hasStormCapacity() {
+	if stormTime := max(q.storming.getFirstTime(), q.gatheringUntil); stormTime < next && q.hasStormCapacity() {
 		return stormTime
 	}
 	return next
@@ -233,7 +246,7 @@ func (q *proposer) mayPropose() bool {
 	p := q.pipeline
 	// A follower that has yet to apply committed entries would propose steps that they may have published.
 	isInformed := q.isLeader() || p.control.appliedIndex >= p.options.Log.GetCommitIndex(replica.ControlGroup)
-	return isInformed && !q.isEncoding && q.hasCapacity() && !p.isStopped.Load()
+	return isInformed && q.hasCapacity() && !p.isStopped.Load()
 }
 
 func (q *proposer) setTimer(dueAt, now time.Duration) {
@@ -298,19 +311,23 @@ func (q *proposer) proposeEntry(now time.Duration) {
 	}
 	proposed := &proposal{time: p.options.GetCellTime(), filledAt: now, results: make([]proposedResult, 0, len(due))}
 	steps, stepBytes := make([]*cluster.Result, 0, 2*len(due)), int64(0)
-	maxEntryBytes := entryBytes
+	maxEntryBytes, hasLeftSteps := entryBytes, false
 	if due[len(due)-1].isInStormQueue {
 		maxEntryBytes = stormEntryBytes
 	}
 	for ; len(due) > 0 && stepBytes < int64(maxEntryBytes); due = due[1:] {
 		// The last runners can use what the others have left.
 		r, earlierCount, maxBytes := due[0], len(steps), stepBytes+max((int64(maxEntryBytes)-stepBytes)/int64(len(due)), entryBytes/8)
+		if r.isInStormQueue && r.getLateTime() <= now {
+			maxBytes = int64(maxEntryBytes)
+		}
 		unproposed := r.listUnproposedSteps()
 		proposed.hasStorm = proposed.hasStorm || r.isInStormQueue
 		for index := 0; index < len(unproposed) && (index == 0 || stepBytes+unproposed[index].byteCount <= maxBytes); index++ {
 			steps = append(steps, unproposed[index].result)
 			stepBytes += unproposed[index].byteCount
 		}
+		hasLeftSteps = hasLeftSteps || len(steps)-earlierCount < len(unproposed)
 		r.proposedStep = steps[len(steps)-1].To.Step
 		proposed.results = append(proposed.results, proposedResult{runner: r, attempt: r.attempt, lastStep: r.proposedStep, stepCount: len(steps) - earlierCount})
 	}
@@ -321,6 +338,9 @@ func (q *proposer) proposeEntry(now time.Duration) {
 			q.addRunner(r)
 		}
 	}
+	if proposed.hasStorm && !hasLeftSteps && len(due) == 0 {
+		q.gatheringUntil = now + stormInterval
+	}
 	q.servedAt = now
 	q.open = append(q.open, proposed)
 	version := p.getActiveVersion()
@@ -328,13 +348,13 @@ func (q *proposer) proposeEntry(now time.Duration) {
 		q.proposeEncoded(proposed, proposed.encode(steps, version))
 		return
 	}
-	q.isEncoding = true
+	proposed.setEncodingBytes(int(stepBytes))
 	var data []byte
 	p.submit(p.options.Workers.Encode, func() error {
 		data = proposed.encode(steps, version)
 		return nil
 	}, func(err error) {
-		q.isEncoding = false
+		proposed.setEncodingBytes(0)
 		switch {
 		case err != nil:
 		case !p.options.IsCellTimeKnown():
@@ -347,6 +367,13 @@ func (q *proposer) proposeEntry(now time.Duration) {
 			q.advance()
 		}
 	})
+}
+
+func (p *proposal) setEncodingBytes(byteCount int) {
+	p.encodingBytes = byteCount
+	for index := range p.results {
+		p.results[index].runner.isEncoding = byteCount > 0
+	}
 }
 
 // encode returns the entry for steps, which are in the order of p.results. It can run on a worker, and sets only the sizes of

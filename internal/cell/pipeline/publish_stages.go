@@ -36,11 +36,11 @@ func (c *trailingCalls) callMachine(machine StateMachine, call func()) {
 }
 
 // submitStages runs firstStage on Workers.Publish, and then what it has added to calls. That runs on Workers.Observe if
-// isLarge is set or an earlier run is still there, so that the next first stage need not wait.
-func (p *Pipeline) submitStages(isLarge bool, firstStage func(calls *trailingCalls) error, completion func(error)) {
+// byteCount reaches minStagedBytes or an earlier run is still there, so that the next first stage need not wait.
+func (p *Pipeline) submitStages(byteCount int, firstStage func(calls *trailingCalls) error, completion func(error)) {
 	c, workers := &p.control, &p.options.Workers
 	var calls trailingCalls
-	if !isLarge && c.stagedCount == 0 {
+	if byteCount < minStagedBytes && c.stagedCount == 0 {
 		p.submit(workers.Publish, func() error {
 			err := firstStage(&calls)
 			if err == nil {
@@ -53,6 +53,7 @@ func (p *Pipeline) submitStages(isLarge bool, firstStage func(calls *trailingCal
 	c.stagedCount++
 	p.submit(workers.Publish, func() error { return firstStage(&calls) }, func(firstErr error) {
 		c.observingCount++
+		c.observingBytes += byteCount
 		p.submit(workers.Observe, func() error {
 			if firstErr == nil {
 				calls.run()
@@ -61,8 +62,10 @@ func (p *Pipeline) submitStages(isLarge bool, firstStage func(calls *trailingCal
 		}, func(err error) {
 			c.stagedCount--
 			c.observingCount--
+			c.observingBytes -= byteCount
 			completion(cmp.Or(firstErr, err))
 		})
 		p.readControlLog()
+		p.proposer.advance()
 	})
 }

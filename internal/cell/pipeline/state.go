@@ -222,7 +222,7 @@ func (f *FrozenPublisher) EncodeControl() SavedControl {
 // ErrPublisherWaits while the publisher cannot reach that index.
 func (p *Pipeline) FreezePublisher(done func(*FrozenPublisher, error)) {
 	frozen := &FrozenPublisher{control: SavedControl{Index: p.control.appliedIndex, State: p.control.state.Clone(), GapTimer: p.gapTimer}}
-	p.submitStages(false, func(trailing *trailingCalls) (err error) {
+	p.submitStages(0, func(trailing *trailingCalls) (err error) {
 		if len(p.publisher.pending) > 0 {
 			return ErrPublisherWaits
 		}

@@ -141,6 +141,9 @@ func (r *runner) observeAccepted(position cluster.Position, now time.Duration) {
 	r.published = position
 	r.targets.push(position)
 	r.movedAt = now
+	if r.storm.isStorming() {
+		r.pipeline.proposer.stormMovedAt = now
+	}
 	r.verifySteps()
 	r.pipeline.proposer.addRunner(r)
 	r.schedule()
