@@ -85,7 +85,6 @@ func runNode(signalContext context.Context, flags *serveFlags, endpoint *apiEndp
 	options := flags.node
 	options.Logger = logger
 	options.OnFailure = fail
-	endpoint.serverOptions.IsContended = host.StartThreadBalancer(ctx).IsContended
 	options.GetUtilization = host.StartUtilizationMeter(ctx)
 	delivery := notify.NewHTTPTransport(flags.api.secretsDirectory)
 	options.CheckSecrets = delivery.CheckSecrets
@@ -104,6 +103,7 @@ func runNode(signalContext context.Context, flags *serveFlags, endpoint *apiEndp
 	if err != nil {
 		return err
 	}
+	endpoint.serverOptions.IsContended = machine.StartThreadBalancer(ctx).IsContended
 	ownership, pagingLoop := endpoint.serverOptions.Ownership, host.StartLoop()
 	view := fleet.NewView(ownership, endpoint.serverOptions.CellCredentials)
 	served, err := service.Open(wrapPlatform(machine.Platform), service.Options{

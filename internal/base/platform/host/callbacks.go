@@ -21,6 +21,9 @@ type callbackQueue struct {
 	// isRunning is set while one goroutine has the right to run callbacks.
 	isRunning bool
 	isClosed  bool
+	// threadID is the thread on which the running callback has started, or 0. It is set only while tracksThread is.
+	threadID     int
+	tracksThread bool
 }
 
 func newCallbackQueue() *callbackQueue {
@@ -90,9 +93,21 @@ func (q *callbackQueue) runNext() {
 	callback := q.callbacks[0]
 	q.callbacks[0] = nil
 	q.callbacks = q.callbacks[1:]
+	if q.tracksThread {
+		q.threadID = getThreadID()
+	}
 	q.mutex.Unlock()
 	callback()
 	q.mutex.Lock()
+	q.threadID = 0
+}
+
+// trackThread sets tracksThread, and returns threadID.
+func (q *callbackQueue) trackThread(tracksThread bool) int {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	q.tracksThread = tracksThread
+	return q.threadID
 }
 
 // run is the queue's goroutine. It returns once the queue is closed and no callback is running.

@@ -15,6 +15,7 @@ type Loop struct {
 
 	mutex         sync.Mutex
 	stopFunctions []func()
+	queues        []*callbackQueue
 	isStopped     bool
 	goroutines    sync.WaitGroup
 }
@@ -78,7 +79,22 @@ func (l *Loop) startGoroutines(name string, count int, run, stop func()) {
 func (l *Loop) startQueue(name string) *callbackQueue {
 	started := newCallbackQueue()
 	l.startGoroutines(name, 1, started.run, started.close)
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.queues = append(l.queues, started)
 	return started
+}
+
+// listSerialThreads returns the threads that run the loop and the serial workers, if the previous call had isTracked.
+func (l *Loop) listSerialThreads(isTracked bool) (ids []int) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	for _, q := range l.queues {
+		if id := q.trackThread(isTracked); id != 0 {
+			ids = append(ids, id)
+		}
+	}
+	return ids
 }
 
 type serialWorker struct {

@@ -39,15 +39,16 @@ type threadList interface {
 
 // ThreadBalancer spreads the runnable threads of the process over its cores.
 type ThreadBalancer struct {
-	isContended    atomic.Bool
-	contendedUntil time.Time
+	listSerialThreads func(isTracked bool) []int
+	isContended       atomic.Bool
+	contendedUntil    time.Time
 	// sampleCount rotates the order of the target cores.
 	sampleCount int
 }
 
 // StartThreadBalancer returns a balancer that runs until ctx ends. It does nothing without Linux's /proc.
-func StartThreadBalancer(ctx context.Context) *ThreadBalancer {
-	b := &ThreadBalancer{}
+func (h *Host) StartThreadBalancer(ctx context.Context) *ThreadBalancer {
+	b := &ThreadBalancer{listSerialThreads: h.loop.listSerialThreads}
 	go func() {
 		running := []metrics.Sample{{Name: "/sched/goroutines/running:goroutines"}}
 		for ctx.Err() == nil {
@@ -73,11 +74,18 @@ func (b *ThreadBalancer) runPeriod(threads threadList) {
 	cores := threads.listCores()
 	for endTime := time.Now().Add(balancingPeriod); time.Now().Before(endTime); {
 		b.sampleCount++
-		moves, now := planMoves(threads.listRunnableThreads(), cores, b.sampleCount), time.Now()
+		runnable := threads.listRunnableThreads()
+		// A serial stage cannot make up for a core that it has to share, so its thread is the last to move.
+		serialIDs := b.listSerialThreads(b.IsContended())
+		slices.SortStableFunc(runnable, func(a, b runnableThread) int {
+			return slices.Index(serialIDs, a.id) - slices.Index(serialIDs, b.id)
+		})
+		moves, now := planMoves(runnable, cores, b.sampleCount), time.Now()
 		if len(moves) >= minContendedMoves {
 			b.contendedUntil = now.Add(contentionDuration)
 		}
 		if b.isContended.Store(now.Before(b.contendedUntil)); !b.IsContended() {
+			b.listSerialThreads(false)
 			return
 		}
 		for _, moved := range moves {
@@ -87,7 +95,7 @@ func (b *ThreadBalancer) runPeriod(threads threadList) {
 	}
 }
 
-// planMoves returns threads with new cores. Each of cores that has no thread, from firstIndex on, takes one from the core
+// planMoves returns threads with new cores. Each of cores that has no thread, from firstIndex on, takes the first from the core
 // that has the most, as long as that has several.
 func planMoves(threads []runnableThread, cores []int, firstIndex int) (moves []runnableThread) {
 	idsByCore := make([][]int, len(cores))

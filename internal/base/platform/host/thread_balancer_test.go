@@ -27,7 +27,7 @@ func newFakeThreadList(cores []int, threadCores ...int) *fakeThreadList {
 
 func (l *fakeThreadList) countThreads() int                     { return len(l.threads) }
 func (l *fakeThreadList) listCores() []int                      { return l.cores }
-func (l *fakeThreadList) listRunnableThreads() []runnableThread { return l.threads }
+func (l *fakeThreadList) listRunnableThreads() []runnableThread { return slices.Clone(l.threads) }
 func (*fakeThreadList) close()                                  {}
 
 func (l *fakeThreadList) moveThread(id, core int) {
@@ -59,7 +59,7 @@ func TestEachMoveUsesAFurtherCoreUntilThreadsOrCoresRunOut(t *testing.T) {
 
 func TestBalancerMovesThreadsOnlyDuringContention(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		var balancer ThreadBalancer
+		balancer := ThreadBalancer{listSerialThreads: func(bool) []int { return []int{0, 2} }}
 		cores, startTime := []int{8, 9, 10, 11}, time.Now()
 		quiet := newFakeThreadList(cores, 8, 8, 9)
 		balancer.runPeriod(quiet)
@@ -69,6 +69,7 @@ func TestBalancerMovesThreadsOnlyDuringContention(t *testing.T) {
 		stacked := newFakeThreadList(cores, 8, 8, 8, 8, 8)
 		balancer.runPeriod(stacked)
 		require.Equal(t, len(cores), stacked.countUsedCores())
+		require.Equal(t, []int{8, 8}, []int{stacked.threads[0].core, stacked.threads[2].core}, "the serial threads stay")
 		balancer.runPeriod(quiet)
 		require.Equal(t, 1, quiet.moveCount)
 		for balancer.IsContended() {

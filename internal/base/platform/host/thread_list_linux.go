@@ -78,7 +78,7 @@ func (l *procThreadList) listCores() (cores []int) {
 
 func (l *procThreadList) listRunnableThreads() (threads []runnableThread) {
 	var buffer [1024]byte
-	ownID := unix.Gettid()
+	ownID := getThreadID()
 	for index, descriptor := range l.descriptors {
 		byteCount, err := unix.Pread(descriptor, buffer[:], 0)
 		if err != nil || l.ids[index] == ownID {
@@ -119,3 +119,5 @@ func (l *procThreadList) close() {
 		_ = unix.Close(descriptor)
 	}
 }
+
+func getThreadID() int { return unix.Gettid() }

@@ -62,3 +62,14 @@ func TestMovedThreadKeepsItsAffinityAndAnInheritedCoreIsUndone(t *testing.T) {
 	openThreadList().close()
 	require.Equal(t, expected, readAffinity())
 }
+
+func TestLoopListsTheThreadOfItsRunningCallbackOnlyWhileTracked(t *testing.T) {
+	loop := StartLoop()
+	defer loop.Stop()
+	for _, expectedCount := range []int{0, 1, 0} {
+		loop.listSerialThreads(expectedCount > 0)
+		ids := make(chan []int)
+		loop.Post(func() { ids <- loop.listSerialThreads(false) })
+		require.Len(t, <-ids, expectedCount)
+	}
+}

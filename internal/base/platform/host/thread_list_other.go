@@ -11,3 +11,5 @@ func (emptyThreadList) listCores() []int                      { return nil }
 func (emptyThreadList) listRunnableThreads() []runnableThread { return nil }
 func (emptyThreadList) moveThread(_, _ int)                   {}
 func (emptyThreadList) close()                                {}
+
+func getThreadID() int { return 0 }
