@@ -47,8 +47,8 @@ var brokenBuilds = map[string]brokenBuild{
 	"NoResultCompareAndSet": {
 		[]substitution{
 			{"internal/cell/control/state.go", "if s.Positions[result.Name] == result.From {", "if published := s.Positions[result.Name]; published == result.From || published == result.To {"},
-			{"internal/cell/pipeline/proposer.go", "q.open = append(q.open, proposed)", `q.open = append(q.open, proposed)
-			q.pipeline.options.Log.Propose(replica.ControlGroup, control.EncodeEntry(entry), func(uint64, error) {})`},
+			{"internal/cell/pipeline/proposer.go", "proposeEncoded(proposed *proposal, data []byte) {", `proposeEncoded(proposed *proposal, data []byte) {
+			q.pipeline.options.Log.Propose(replica.ControlGroup, data, func(uint64, error) {})`},
 		},
 		injectIntoLeaderAndSuccessor(killFault), history.ErrAlertFeed,
 	},
