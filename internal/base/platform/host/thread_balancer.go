@@ -17,19 +17,39 @@ const (
 	balancingInterval = 5 * time.Millisecond
 	// intervalPerThread keeps the samples of many threads below about 5% of a core.
 	intervalPerThread = 100 * time.Microsecond
-	// Contention lasts for contentionDuration after a sample in which minContendedMoves threads could move.
+	// Contention lasts for contentionDuration after a sample in which minContendedMoves threads could move. Threads also queue
+	// briefly on a quiet host, so other processes must have used contendedCoreShare of the cores, and less must have been idle.
 	minContendedMoves  = 2
+	contendedCoreShare = 0.25
 	contentionDuration = 500 * time.Millisecond
 )
 
 // runnableThread is running on core, or waits for it.
 type runnableThread struct{ id, core int }
 
+// coreUsage has the cumulative times for which the cores of the process were idle, and for which they ran it.
+type coreUsage struct {
+	readAt                  time.Time
+	idleSeconds, ownSeconds float64
+}
+
+// hasCompetitionSince reports whether other processes have left little of coreCount cores idle. It is false if a reading is missing.
+func (u coreUsage) hasCompetitionSince(previous coreUsage, coreCount int) bool {
+	if u.readAt.IsZero() || previous.readAt.IsZero() {
+		return false
+	}
+	totalSeconds := u.readAt.Sub(previous.readAt).Seconds() * float64(coreCount)
+	idleShare, ownShare := (u.idleSeconds-previous.idleSeconds)/totalSeconds, (u.ownSeconds-previous.ownSeconds)/totalSeconds
+	return idleShare < contendedCoreShare && 1-idleShare-ownShare >= contendedCoreShare
+}
+
 // threadList has the threads of the process as of its creation.
 type threadList interface {
 	countThreads() int
 	// listCores returns the cores that the process may use.
 	listCores() []int
+	// readUsage returns the zero value if it fails.
+	readUsage() coreUsage
 	// listRunnableThreads omits the caller's thread.
 	listRunnableThreads() []runnableThread
 	// moveThread migrates a thread to core, from which the kernel is free to move it again.
@@ -42,6 +62,8 @@ type ThreadBalancer struct {
 	listSerialThreads func(isTracked bool) []int
 	isContended       atomic.Bool
 	contendedUntil    time.Time
+	// usage is that at the start of the last period.
+	usage coreUsage
 	// sampleCount rotates the order of the target cores.
 	sampleCount int
 }
@@ -71,7 +93,9 @@ func (b *ThreadBalancer) IsContended() bool { return b.isContended.Load() }
 // runPeriod returns after balancingPeriod, or once there is no contention. It closes threads.
 func (b *ThreadBalancer) runPeriod(threads threadList) {
 	defer threads.close()
-	cores := threads.listCores()
+	cores, previousUsage := threads.listCores(), b.usage
+	b.usage = threads.readUsage()
+	hasCompetition := b.usage.hasCompetitionSince(previousUsage, len(cores))
 	for endTime := time.Now().Add(balancingPeriod); time.Now().Before(endTime); {
 		b.sampleCount++
 		runnable := threads.listRunnableThreads()
@@ -81,7 +105,7 @@ func (b *ThreadBalancer) runPeriod(threads threadList) {
 			return slices.Index(serialIDs, a.id) - slices.Index(serialIDs, b.id)
 		})
 		moves, now := planMoves(runnable, cores, b.sampleCount), time.Now()
-		if len(moves) >= minContendedMoves {
+		if hasCompetition && len(moves) >= minContendedMoves {
 			b.contendedUntil = now.Add(contentionDuration)
 		}
 		if b.isContended.Store(now.Before(b.contendedUntil)); !b.IsContended() {

@@ -15,6 +15,8 @@ type fakeThreadList struct {
 	cores     []int
 	threads   []runnableThread
 	moveCount int
+	// idleCores and ownCores are the rates of coreUsage.
+	idleCores, ownCores float64
 }
 
 func newFakeThreadList(cores []int, threadCores ...int) *fakeThreadList {
@@ -29,6 +31,11 @@ func (l *fakeThreadList) countThreads() int                     { return len(l.t
 func (l *fakeThreadList) listCores() []int                      { return l.cores }
 func (l *fakeThreadList) listRunnableThreads() []runnableThread { return slices.Clone(l.threads) }
 func (*fakeThreadList) close()                                  {}
+
+func (l *fakeThreadList) readUsage() coreUsage {
+	seconds := float64(time.Now().UnixMilli()) / 1000
+	return coreUsage{readAt: time.Now(), idleSeconds: l.idleCores * seconds, ownSeconds: l.ownCores * seconds}
+}
 
 func (l *fakeThreadList) moveThread(id, core int) {
 	l.threads[id].core = core
@@ -60,12 +67,14 @@ func TestEachMoveUsesAFurtherCoreUntilThreadsOrCoresRunOut(t *testing.T) {
 func TestBalancerMovesThreadsOnlyDuringContention(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		balancer := ThreadBalancer{listSerialThreads: func(bool) []int { return []int{0, 2} }}
-		cores, startTime := []int{8, 9, 10, 11}, time.Now()
+		cores := []int{8, 9, 10, 11}
 		quiet := newFakeThreadList(cores, 8, 8, 9)
 		balancer.runPeriod(quiet)
 		require.Zero(t, quiet.moveCount)
 		require.False(t, balancer.IsContended())
 
+		time.Sleep(balancingPeriod)
+		startTime := time.Now()
 		stacked := newFakeThreadList(cores, 8, 8, 8, 8, 8)
 		balancer.runPeriod(stacked)
 		require.Equal(t, len(cores), stacked.countUsedCores())
@@ -77,4 +86,23 @@ func TestBalancerMovesThreadsOnlyDuringContention(t *testing.T) {
 		}
 		require.Equal(t, contentionDuration, time.Since(startTime))
 	})
+}
+
+func TestQueuedThreadsAreNoContentionUnlessOtherProcessesFillTheCores(t *testing.T) {
+	for _, c := range []struct {
+		idleCores, ownCores float64
+		isContended         bool
+	}{{3, 1, false}, {0.2, 3.6, false}, {2, 0.5, false}, {0.2, 1.5, true}} {
+		synctest.Test(t, func(t *testing.T) {
+			balancer := ThreadBalancer{listSerialThreads: func(bool) []int { return nil }}
+			threads := newFakeThreadList([]int{0, 1, 2, 3}, 0, 0, 0, 0)
+			threads.idleCores, threads.ownCores = c.idleCores, c.ownCores
+			balancer.runPeriod(threads)
+			require.False(t, balancer.IsContended(), "one reading has no rate")
+			time.Sleep(balancingPeriod)
+			balancer.runPeriod(threads)
+			require.Equal(t, c.isContended, balancer.IsContended(), "%+v", c)
+			require.Equal(t, c.isContended, threads.moveCount > 0)
+		})
+	}
 }

@@ -4,7 +4,9 @@ import (
 	"bytes"
 	"os"
 	"strconv"
+	"time"
 
+	"github.com/prometheus/procfs"
 	"golang.org/x/sys/unix"
 )
 
@@ -74,6 +76,27 @@ func (l *procThreadList) listCores() (cores []int) {
 		}
 	}
 	return cores
+}
+
+func (l *procThreadList) readUsage() coreUsage {
+	var own unix.Rusage
+	files, err := procfs.NewDefaultFS()
+	if err != nil || unix.Getrusage(unix.RUSAGE_SELF, &own) != nil {
+		return coreUsage{}
+	}
+	stat, err := files.Stat()
+	if err != nil {
+		return coreUsage{}
+	}
+	usage := coreUsage{readAt: time.Now(), ownSeconds: time.Duration(own.Utime.Nano() + own.Stime.Nano()).Seconds()}
+	for _, core := range l.listCores() {
+		times, isListed := stat.CPU[int64(core)]
+		if !isListed {
+			return coreUsage{}
+		}
+		usage.idleSeconds += times.Idle + times.Iowait
+	}
+	return usage
 }
 
 func (l *procThreadList) listRunnableThreads() (threads []runnableThread) {

@@ -7,6 +7,7 @@ type emptyThreadList struct{}
 func openThreadList() threadList { return emptyThreadList{} }
 
 func (emptyThreadList) countThreads() int                     { return 0 }
+func (emptyThreadList) readUsage() coreUsage                  { return coreUsage{} }
 func (emptyThreadList) listCores() []int                      { return nil }
 func (emptyThreadList) listRunnableThreads() []runnableThread { return nil }
 func (emptyThreadList) moveThread(_, _ int)                   {}
