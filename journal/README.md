@@ -23,6 +23,7 @@ Each top-level file records one design decision: the problem, every attempt with
 - [Moving clusters off an overloaded cell](automatic-balancing.md)
 - [Backfill after status 410](backfill.md)
 - [Backlogs, a hot cluster and `check` on the cluster state machines](backlog-speed.md)
+- [A bad release on a busy host](busy-host.md)
 - [Latency of the live nodes during a catch-up](catch-up-latency.md)
 - [Catch-up: replay or checkpoint](catch-up.md)
 - [Several cells, and moving a cluster](cells.md)
