@@ -41,14 +41,16 @@ func TestElectionCutsOffNoMember(t *testing.T) {
 }
 
 // startCellWithStaleHub returns a cell of five whose nodes reach only hub, which lacks entries of the control log.
-func startCellWithStaleHub(t *testing.T) (c *testCell, hub string) {
+func startCellWithStaleHub(t *testing.T, isOneWay bool) (c *testCell, hub string) {
 	c = startCell(t, 5, useDefaults)
 	leader, followers := c.findRoles()
 	hub, spokes := followers[0], slices.Concat(followers[1:], []string{leader})
 	heal := c.Partition([]string{hub}, spokes)
 	c.appendActions(leader, 2*time.Second)
 	for index := range spokes {
-		c.Partition(spokes[index:index+1], spokes[index+1:])
+		if c.Block(spokes[index:index+1], spokes[index+1:]); !isOneWay {
+			c.Block(spokes[index+1:], spokes[index:index+1])
+		}
 	}
 	c.RunFor(3 * time.Second)
 	heal()
@@ -56,7 +58,7 @@ func startCellWithStaleHub(t *testing.T) (c *testCell, hub string) {
 }
 
 func TestNodeWithoutAControlLeaderReportsNoQuorum(t *testing.T) {
-	c, hub := startCellWithStaleHub(t)
+	c, hub := startCellWithStaleHub(t, false)
 	c.RunFor(1500 * time.Millisecond) // The hub does not relay yet.
 	require.False(t, c.nodes[hub].HasControlQuorum())
 	require.True(t, c.nodes[hub].tracker.HasQuorum(c.nodes[hub].Clock.Elapsed()), "an idle action log must have a leader")
@@ -67,12 +69,16 @@ func TestNodeWithoutAControlLeaderReportsNoQuorum(t *testing.T) {
 }
 
 func TestHubWithAStaleLogCatchesUpAndLeads(t *testing.T) {
-	c, hub := startCellWithStaleHub(t)
-	c.RunFor(10 * time.Second)
-	require.True(t, c.nodes[hub].IsControlLeader())
-	c.appendActions(hub, 5*time.Second)
-	c.requireChecked(c.lastVersion)
-	require.True(t, c.nodes[hub].IsControlLeader())
+	for name, isOneWay := range map[string]bool{"both ways": false, "one way": true} {
+		t.Run(name, func(t *testing.T) {
+			c, hub := startCellWithStaleHub(t, isOneWay)
+			c.RunFor(10 * time.Second)
+			require.True(t, c.nodes[hub].IsControlLeader())
+			c.appendActions(hub, 5*time.Second)
+			c.requireChecked(c.lastVersion)
+			require.True(t, c.nodes[hub].IsControlLeader())
+		})
+	}
 }
 
 func TestNodeJoinsACellOfFiveThatHasLostTwo(t *testing.T) {

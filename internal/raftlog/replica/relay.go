@@ -84,10 +84,16 @@ func (s *Set) isRelayed(p *peer) bool {
 	return p.relayedAtTick > p.heardDirectlyAtTick && s.tickCount-p.heardDirectlyAtTick >= s.history.silenceTicks
 }
 
-// sendThroughRelay sends a further copy of an encoded envelope, if there is a relay and the link to p does not work.
+// isLinkCut reports whether the own link to p fails in either direction. A slow link is impaired on both sides, and is not
+// relayed, because copies would add to an overload.
+func (s *Set) isLinkCut(p *peer) bool {
+	return !s.isConnected(p) || s.isRelayed(p) || p.heartbeat.isLinkImpaired && !s.isLinkImpaired(p)
+}
+
+// sendThroughRelay sends a further copy of an encoded envelope, if there is a relay and the link to p is cut.
 func (s *Set) sendThroughRelay(p *peer, lane platform.Lane, data []byte) {
 	r := &s.relay
-	if s.tickCount < r.acceptedUntilTick && r.name != p.name && len(data) <= maxRelayedBytes && !s.isWellConnected(p) {
+	if s.tickCount < r.acceptedUntilTick && r.name != p.name && len(data) <= maxRelayedBytes && s.isLinkCut(p) {
 		s.sendRelayed(r.name, relayedEnvelope{To: p.name, Lane: lane, Data: data})
 	}
 }
