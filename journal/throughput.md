@@ -137,7 +137,8 @@ They ran on new VMs, up to 16 cells side by side, and the ten-cell runs on a bui
 - **A checkpoint of one very large cluster can stall a node** for over a second. The likely cause was that a
   cluster's ledger was encoded into one growing buffer, here 150 MB, and new memory is slow on these VMs. Checkpoints have since
   read the ledger's pages in place, and stream bounded records. For the 1.48M objects of `hot-cluster`, `BenchmarkCheckpoint` at 57484ef7 stops
-  the cluster for 1.5 ms, and writes 210 MB beside the evaluation with 13 MB of allocations.
+  the cluster for 1.5 ms, and writes 210 MB beside the evaluation with 13 MB of allocations. Three nodes with that cluster at 30,000 actions/s and a checkpoint every 5 s
+  had no alert later than 108 ms, in one run of 15 s on a busy machine.
 - **Compression is not needed at 1M/s.** One run without it checked 1.08M a second.
 - **Lost runs.** The script restarted the cells on a fixed schedule that was too short for the first round. That cut off
   one reference run, three sustained runs (1M/s; 900,000/s, which had checked 846,000 a second; JSON, 679,000), the first

@@ -16,6 +16,9 @@ Three nodes at the reference load with a period of 10 s, one run each, on a mach
 
 Latency on that machine proves nothing. The longest stall of the first run, 0.9 s, hit an unrelated cell on the same disk in the same second.
 
+At twice the reference load, marking on the writer's node fell from 342 to 426 ms to 64 to 115 ms. With periods of 10 and 30 s the new build finished its first period within runs of 40 and 110 s, and the old one did not.
+**Neither kept up**, on that machine and with periods that short. The new build's longer run also had a stall of 7.6 s, in a run whose generator was itself 4 s late, and that was not traced. The default period on a quiet machine is not measured.
+
 **Fix.**
 
 - The holders are encoded in an `offheap.Heap`. Comparing two encodings also replaces a map for each comparison.
