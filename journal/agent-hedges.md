@@ -26,7 +26,24 @@ The cost: in a paced cell, a paused leader or a lost packet is noticed up to 80 
 | Before | 99,000, 97,000, 99,000 | 577, 1,241, 637 |
 | After | 70,000, 73,000, 72,000 | 897, 143, 184 |
 
+The full load, 10,000 agents at 100,000 actions/s for 15 s on three 8-core nodes, ran only on a host that withheld much CPU time. One run each, with seed 21 and the same server.
+The stolen time differs more than the variants do, so **these runs show neither a gain nor a loss**. All that ended were verified.
+
+| Client | Heartbeats | Stolen CPU time, s | The generator's delay at p99, ms | p99, s |
+|---|---|---|---|---|
+| Before | Together | | | Did not end within 90 s |
+| Before | Spread | 38 | 79 | 14.1 |
+| After | Together | 118 | 219 | 15.2 |
+| After | Spread | 228 | 162 | 23.4 |
+| After, with the leader killed | Together | 173 | 398 | 24.3 |
+| Not kept: a hedge after six intervals | Together | 51 | 116 | 8.6 |
+| Not kept: readers post to the loop, and never run it | Spread | 58 | 104 | 13.7 |
+
 ## What stands in the way
+
+**The target is not met, and on such a host this load breaks the promised 3 s.** Once the leader is behind, it stays behind for the rest of the load, and no request is refused.
+Actions then wait for admission, and for evaluation although the steps take under one core, which suggests gaps from batches that overtake each other on different nodes.
+Being behind also adds work: in one such profile, listing the open gaps was a tenth of the loop, and the reviewer's status of the unchecked clusters took 0.3 cores.
 
 Without any hedge, the p99 was already 203 to 283 ms ([10,000 clusters](many-clusters.md#what-still-stands-in-the-way-1)): the leader's collections, and 16 µs of its loop for each of 37,000 requests a second.
 A profile of one node found no large item in the streams themselves besides their system calls. The pacing alone takes 50 of the 100 ms.
