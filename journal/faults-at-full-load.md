@@ -8,3 +8,5 @@ A small cell on one machine does not: its checkpoint has 13 MB, and its p99 is 4
 **The second question:** one cell has a p99 of 174 ms, so the seconds come from the fleet. Do three cells show them, with moves off a leader that has four of its eight CPUs?
 
 **The third question:** does a restarted node of such a cell become ready sooner if its replay detaches no clusters? One loaded machine could not write a log of that shape.
+
+**The fourth question** is that of the earlier run: do ten cells keep a p99 of 250 ms, and each of them 3 s, while nodes fail? Fewer cells cannot show the directory and the balancing with 6,000 clusters.
