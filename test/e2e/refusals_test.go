@@ -129,7 +129,10 @@ func TestConfigurationThatFailedOverDoesNotApplyWhenItsNodeResumes(t *testing.T)
 
 	require.NoError(t, cell.Nodes[0].Resume())
 	require.NoError(t, cell.WaitUntilReady(t.Context()))
-	require.Never(t, func() bool { return strings.Contains(getBody(t, cell.Nodes[1].URL+"/v1/config"), "node-overcommit") }, 3*time.Second, harness.PollInterval)
+	// require.Never would leave its last request running while the cell stops.
+	for deadline := time.Now().Add(3 * time.Second); time.Now().Before(deadline); time.Sleep(harness.PollInterval) {
+		require.NotContains(t, getBody(t, cell.Nodes[1].URL+"/v1/config"), "node-overcommit")
+	}
 }
 
 func TestEmptyTokenFileRevokesNoToken(t *testing.T) {
