@@ -189,8 +189,8 @@ func (m *Mover) runReliefMoves(ctx context.Context, planned *snapshot, loads map
 		if target, hasAnswered := loads[move.To]; !hasAnswered || !loads[move.From].IsRelievedBy(target.Load) {
 			continue
 		}
-		// The operator may have added a pin, or switched the balancing off.
-		if m.getState().Revision != planned.Revision || m.options.GetTime().Sub(startTime) >= maxRoundDuration {
+		// The operator may have added a pin, or switched the balancing off. A new leader makes its own plan.
+		if m.getState().Revision != planned.Revision || !m.node.IsControlLeader() || m.options.GetTime().Sub(startTime) >= maxRoundDuration {
 			return nil
 		}
 		m.balancing.attemptTimes[move.Cluster] = m.options.GetTime()
