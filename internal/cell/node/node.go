@@ -41,6 +41,7 @@ type Node struct {
 	clock          cellClock
 	disk           diskMonitor
 	secrets        secretMonitor
+	starvation     starvationMonitor
 	commands       commands
 	leader         leaderDuties
 	loader         loader
@@ -153,6 +154,7 @@ func (n *Node) assembleComponents() {
 	n.freshness = freshness{environment: shared, clock: &n.clock, reconciliation: &n.reconciliation}
 	n.peers = peers{environment: shared, reports: map[string]receivedReport{}, bodies: ingest.NewBodyTable(n.options.Name, n.Clock)}
 	n.confirmations = confirmations{environment: shared, peers: &n.peers, confirmedSteps: map[string]uint64{}, requested: map[string]bool{}}
+	n.starvation = starvationMonitor{environment: shared, peers: &n.peers}
 	n.clock = cellClock{environment: shared, peers: &n.peers}
 	n.disk = diskMonitor{environment: shared, peers: &n.peers, worker: n.Loop.NewWorker("disk-usage", 1)}
 	n.commands = commands{environment: shared, freshness: &n.freshness, clock: &n.clock, outcomes: map[uint64]*pipeline.CommandOutcome{}}
@@ -214,13 +216,14 @@ func (n *Node) runTick() {
 	}
 	n.admission.advance()
 	n.publishHistoryState()
-	n.log.SetMayLead((n.freshness.mayLead() && n.hasWholeHistory.Load() || n.loader.isMigrating()) && !n.isDraining)
+	sent.IsLeader = n.log.GetLeadership(replica.ControlGroup).Leader == n.options.Name
+	sent.Abstains = n.starvation.updateAbstention(sent)
+	n.log.SetMayLead((n.freshness.mayLead() && n.hasWholeHistory.Load() || n.loader.isMigrating()) && !n.isDraining && !sent.Abstains)
 	health := n.describeHealth(replication)
 	n.health.Store(health)
 	sent.Phase = health.Phase
 	sent.IsDiskSlow = replication.IsDiskSlow
 	sent.NeedsLogs = n.loader.updateLogHold(n.freshness.isCaughtUp.Load())
-	sent.IsLeader = health.ControlLeader == n.options.Name
 	n.peers.broadcast(sent)
 	n.Loop.PostAfter(tickInterval, n.runTick)
 }

@@ -101,6 +101,8 @@ type Options struct {
 	CoreCount int
 	// GetUtilization returns the node's api.Member.Utilization. It may be nil.
 	GetUtilization func() float64
+	// GetCPUTime returns the CPU time of the process. If it is nil, the node never counts as starved.
+	GetCPUTime func() time.Duration
 
 	StateMachines map[string]StateMachine
 	Logger        *slog.Logger

@@ -30,6 +30,8 @@ type report struct {
 	IsCheckpointing bool              `json:"checkpointing,omitempty"`
 	DiskLevel       ingest.DiskLevel  `json:"disk_level,omitempty"`
 	IsDiskSlow      bool              `json:"disk_slow,omitempty"`
+	// Abstains says that the sender leaves the leadership to its peers, because its host has withheld CPU time.
+	Abstains bool `json:"abstains,omitempty"`
 	// LacksQuorum says that the sender has no recent proof of the control log's quorum.
 	LacksQuorum bool `json:"lacks_quorum,omitempty"`
 	// IsDiskNearReserve is as in ingest.Limits.
