@@ -135,3 +135,5 @@ The other four were still verifying 140 s after the load, when the machines were
   It stops generating while one cluster's window is full, so one slow cell delays its other clusters. Real agents are independent. The figures of the healthy cells are therefore upper bounds, and the generator needs a queue for each cluster before this run can show more.
 - **Balancing did too little.** It moved 27 clusters off c3 and c4, none after second 140, and none off c2, whose p50 was 1 s for 40 s. The logs do not say why.
 - **A node that was down for 5 s downloaded 1.9 GB of checkpoint,** for 39 s, from a leader that was already short of CPU.
+
+[Later runs](faults-at-full-load.md) took up these points.

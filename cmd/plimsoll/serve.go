@@ -86,7 +86,6 @@ func runNode(signalContext context.Context, flags *serveFlags, endpoint *apiEndp
 	options.Logger = logger
 	options.OnFailure = fail
 	options.GetUtilization = host.StartUtilizationMeter(ctx)
-	options.GetCPUTime = host.GetCPUTime
 	delivery := notify.NewHTTPTransport(flags.api.secretsDirectory)
 	options.CheckSecrets = delivery.CheckSecrets
 	if options.MemoryLimitBytes, err = findMemoryLimit(options.MemoryLimitBytes); err != nil {

@@ -13,6 +13,7 @@ import (
 	"github.com/spf13/pflag"
 
 	"github.com/to-harbor/plimsoll/action"
+	"github.com/to-harbor/plimsoll/internal/base/platform/host"
 	"github.com/to-harbor/plimsoll/internal/cell/archiveindex"
 	"github.com/to-harbor/plimsoll/internal/cell/checkpoint"
 	"github.com/to-harbor/plimsoll/internal/cell/ingest"
@@ -38,6 +39,7 @@ type serveFlags struct {
 func (f *serveFlags) register(command *cobra.Command) {
 	f.api.register(command)
 	flags, options := command.Flags(), &f.node
+	options.GetCPUTime = host.GetCPUTime
 	sizeVar := func(target *int64, name string, defaultValue int64, usage string) {
 		*target = defaultValue
 		flags.Var((*byteSize)(target), name, usage)
