@@ -15,7 +15,7 @@ A small cell on one machine shows nothing: its checkpoint has 13 MB, and its p99
 | 1 | Does one cell of release 0.3.0, with a fault every 45 s, show the seconds? | 4 | 47 | 174 | No. Its two slowest intervals were each one generator's own delay. Two of three restarts [downloaded a checkpoint](bugs/download-after-a-short-absence.md). |
 | 2 | Do three cells, with moves off a leader that has four CPUs? | 4 | 49 to 62 | 167 to 259 | No. But a [stale plan](bugs/no-relief-in-a-busy-fleet.md) delayed the relief, a [replay took over 50 s](bugs/replay-reads-the-log-many-times.md), and a status [listed a cluster twice](bugs/moving-cluster-listed-twice.md). |
 | 3 | Is a replay faster if it detaches no clusters? Two cells, one with that change. | 4 | | Over 50,000 | Yes: 12.6 and 4.4 s, against 27 and over 45 s. The 4.4 s had a newer checkpoint. **The generators collapsed,** and only three of six verified. |
-| 4 | Do ten cells meet the target? | 4 | 77 | 18,645 | Unknown: 17 of 30 generators had an own delay of over 1 s at p99. All verified. |
+| 4 | Do ten cells meet the target? | 4 | 77 | 18,645 | Unknown: 15 of 30 generators had an own delay of over 1 s at p99. All verified. |
 | 5 | The same, and a starved leader hands over | 8 | 54 | **195** | Yes. The generators' own delay was at most 6 ms at p99. |
 
 The runs took 123 core-hours, of which runs 4 and 5 took 100.
@@ -69,3 +69,15 @@ Balancing moved 100 clusters, 56 of them off the worst cell. No node downloaded 
 ## A large catch-up on separate machines
 
 **The question for several machines:** is a node that has missed 36 million actions ready within 20 s, with a p99 under 100 ms on the others? Only earlier builds were measured there.
+
+Three nodes and `verifycell record` had 8 vCPUs each, with TLS, a round trip of 3 ms and 0.1% loss, at 30,000 actions/s. One node returned four times, and the history of 45M actions passed its check of safety.
+
+| Its disk | Ready, s | With its history, s | p99 of the others in the 10 s around its start, ms | Stolen from the other follower |
+|---|---|---|---|---|
+| Old | 7.3 | 15.1 | **115** | 13 to 41% |
+| Old | 6.9 | 15.2 | **110** | 26 to 38% |
+| Empty | 4.4 | 12.3 | **140** | 23 to 42% |
+| Empty | 4.5 | 11.3 | 47 | 3 to 8% |
+
+**The 20 s were met each time, and the 100 ms once.** The three misses came while the host took about a third of the only follower, which every commit needs. That agrees with [the earlier series](catch-up-latency.md#causes).
+No change was tried: the download of 142 MB takes 2.5 to 4.3 s, and no majority exists without that follower.
