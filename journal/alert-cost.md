@@ -87,3 +87,6 @@ The benchmark above, in µs of CPU time for an alert. Both builds ran at the sam
 That is still four times the roofline, and no part stands out. In one profile of the store, decoding took 7.0 µs, the line and its terms 7.6, indexing 3.8, S2 3.0, Pebble 4.9, the version maps 2.2 and the collector 2.6.
 In a backlog, about 6 µs of that is serial. The incidents' 18 µs are all serial: 5 to build an alert's breaches, 4 to update members, 2.5 to find the covering incident and 2 to merge tenants.
 An alert still allocates 22 KB, as `api.Alert`, line and breach. Less than that needs the store and the incidents to read the binary form directly, which would be a second copy of every field's logic.
+
+These changes were not timed by themselves in a whole cell on an otherwise idle machine. Pages were timed only on one that left the leader under 2 cores, so that alerts were 13 s late:
+a webhook got 190 openings, a median of 0.16 s and at most 2.3 s after their incidents opened. A page waits in the publisher's queues twice, for its alert and for its claim.
