@@ -69,6 +69,9 @@ The backlog was checked at 2.03M actions/s with the balancer, and at 1.77M witho
 **Failed:** taking any two queued threads for contention. They also occur on a quiet host, and the reference load had a median of 13.4 ms and a p99 of 22.1, as with a halved batch rate.
 Contention now also needs other processes on a quarter of the cores, and less than a quarter idle. The tables precede that condition.
 
+With it, and seed 7, the reference load had a median of 8.4 ms and a p99 of 16.5. **The whole preset `bad-release-busy` had 2,448; 942; 563**, in one run with 18 s of steal time.
+So 3 s held in every run of this design, but 1 s only with little steal time. Whether the condition contributed to that run's figure was not isolated.
+
 ## What stands in the way of 100 ms for healthy clusters
 
 Their median is 70 ms. At p99, over all alerts, the source's pacing takes 51 ms, the two commits 40 to 50 each, and publication 104 to 215.
