@@ -66,3 +66,22 @@ It was not timed with 10,000 clusters or in a storm. A node that allocates 640 M
 
 The pacing of 600 sources makes the median 39 ms, and the p99 about 72 ms. Marking takes 40 to 93 ms, every 2 to 4 s. The 7% of the alerts that meet the leader's marking had a p99 of 90 to 235 ms, and the others one of 71 to 101.
 No alert waited for a checkpoint in a way that shows: the p99 during the leader's was 69 to 118 ms. So the tail follows the time of marking, and with it the incidents.
+
+## Three nodes for 18 minutes
+
+One run of the changed code, with `--history-size 1Mi`, on a machine with a load average of 125 to 450. **The generator got so little CPU time that it sent 103M of the 330M actions that were due**: about 55,000 a second
+for ten minutes, and 230,000 in the last. It was stopped before its verification, and its latency means nothing.
+
+| Minute | 1 | 5 | 9 | 13 | 16 | 18 |
+|---|---|---|---|---|---|---|
+| Highest resident memory of the three nodes, MiB | 3,513 | 3,536 | 3,629 | 3,700 | 3,760 | 3,933 |
+| Open incidents | 6,219 | 13,401 | 16,987 | 22,044 | 24,822 | 25,588 |
+
+On the first node the last five minutes were 7% above the second five, while the rate rose. The peaks were 4,411, 4,160 and 4,156 MiB, so **4 GiB is missed**.
+
+## What stands in the way
+
+- The ledgers take 2.7 GiB, and a node's Go heap has about 400 MiB without incidents. Incidents add about 300, and the headroom is at least half of the sum. That is 3.8 GiB before any backlog or checkpoint.
+- A timer whose condition has ended keeps a whole record of over 2 KiB for ten minutes, and a checkpoint copies every record for the seconds of its encoding.
+- The verdict store still encodes its state as one JSON value, whose buffer is pooled.
+- Twenty minutes at the full rate, on a quiet machine, are not measured. So the p99 with all incidents built up is not known.
