@@ -304,7 +304,11 @@ func replaceReleasedAgent(t *testing.T, binary string) {
 	})
 	successor := e.startReadyAgent(harness.Binary, apiServerCluster)
 	e.waitUntilCurrent(apiServerCluster)
-	require.NotContains(t, successor.ReadLog(), "took the lease")
+	// The released agent sends nothing while it reloads for the new feature version. Nothing else may cost it the lease.
+	if log := successor.ReadLog(); strings.Contains(log, "took the lease") {
+		require.Contains(t, log, "former_holder_state=stalled")
+		require.Contains(t, released.ReadLog(), "reading the cluster again")
+	}
 	released.Kill()
 	successor.WaitForOutput("sending a snapshot")
 	r.requireEveryAlert()
