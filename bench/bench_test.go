@@ -41,11 +41,17 @@ func TestBusyCoresAreTheFirstOfEachSet(t *testing.T) {
 	require.ErrorContains(t, err, "together with --cpu-sets")
 }
 
-func TestBenchmarkVerifiesALocalCell(t *testing.T) {
-	o, err := parseOptions([]string{
+func TestBenchmarkVerifiesALocalCell(t *testing.T) { requireVerifiedLocalCell(t) }
+
+func TestBenchmarkRunsAgentsInFurtherProcesses(t *testing.T) {
+	requireVerifiedLocalCell(t, "--agents-per-process=1")
+}
+
+func requireVerifiedLocalCell(t *testing.T, extraArguments ...string) {
+	o, err := parseOptions(append([]string{
 		"--preset=tiny", "--seed=1", "--rate=1000", "--duration=2s", "--jitter=50ms", "--duplicate-rate=0.1",
-		"--loss-rate=0.002", "--secure", "--agents-per-process=1", "--directory", t.TempDir(),
-	})
+		"--loss-rate=0.002", "--secure", "--directory", t.TempDir(),
+	}, extraArguments...))
 	require.NoError(t, err)
 	measured, err := runBenchmark(t.Context(), o)
 	require.NoError(t, err)

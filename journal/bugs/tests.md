@@ -137,3 +137,23 @@ No limit, rate, fault duration or seed changed in `test/faults`, `test/simulatio
 | `TestConsoleIsAllClearOnlyIfNothingStandsOrIsUnchecked` | A log write of 250 ms causes the warning "the disk is slow", which rightly prevents the all-clear | Checks a view without warnings, so a warning cannot satisfy its negative cases either | 25 of 400 before, 0 of 400 after |
 
 **Cost.** None: the product is unchanged.
+
+## Review of the tests that changed with the work on speed
+
+**Found by** a reader who had written none of the changes, and compared each changed test with its earlier form.
+
+| Test | What had changed | Now |
+|---|---|---|
+| `TestBenchmarkVerifiesALocalCell` | Its agents ran in further processes | Its earlier workload, and a second test for those processes |
+| `TestAlertQueriesMatchLinearScan` | It activated feature version 4 after 150 results, so no later block or partition had the earlier form | Its earlier workload, and a second test with the activation |
+| `TestPacerSharesItsRateAmongTheSources` | Its last two cases ran under contention | Its earlier cases, and then that one |
+| `TestNewClustersGoToTheirPinOrTheLeastLoadedCell` | It had lost its wait after the addition of a cell | Its earlier timing. It still accepts another owner if the home cell logs a missing load. |
+| `TestHoldersAndUsageSpanAMove`, `TestClaimsAreUncertainDuringLostCoverage` | They accepted any reported silence | They accept one only after more than 5 s |
+| `TestRepeatedReliefNeverOverloadsATarget` | A target may now pass 75% by design, so its successor no longer excluded a cluster's return | The successor excludes that too. It passed 30,000 cases. |
+| `TestSilentConnectionIsReplacedBeforeItsPingTimesOut` (new) | By reading, a stall of a second let the ping's timeout come first, and failed it | It repeats such an attempt |
+
+**Accepted, because the product's behavior has changed:** a refused cluster keeps a second batch in flight (`TestActionsOfRefusedClusterWaitInTheSender`); a stale hub relays after 2 s, so `TestNodeWithoutAControlLeaderReportsNoQuorum` looks earlier;
+the garbage collector's headroom has another formula; a lone stray action is retracted; `usage` reports silences, and it and `config test` exit with 3 for what they omit. The open bugs of own rules run at feature version 3.
+The patterns of the broken builds follow rewritten source lines.
+
+**Cost.** None: the product is unchanged.

@@ -214,6 +214,7 @@ func TestNewClustersGoToTheirPinOrTheLeastLoadedCell(t *testing.T) {
 		if index == 6 {
 			requireClusterCounts(3, 3)
 			addCell(t, fleet, "c3")
+			time.Sleep(time.Second) // Both homes have synchronized by then.
 			counts["c3"] = 0
 		}
 		name, leastCount := fmt.Sprint("cluster-", index), slices.Min(slices.Collect(maps.Values(counts)))

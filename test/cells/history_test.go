@@ -37,6 +37,7 @@ func TestHoldersAndUsageSpanAMove(t *testing.T) {
 		})
 		return list
 	}
+	startTime := time.Now()
 	sendBody(`"put_namespace":{"name":"web","tenant":"acme"}`)
 	sendBody(`"bind":{"pod":"ended","namespace":"web","node":"n","requests":{"cpu":1}}`)
 	sendBody(`"bind":{"pod":"moved","namespace":"web","node":"n","requests":{"gpu":1}}`)
@@ -59,8 +60,9 @@ func TestHoldersAndUsageSpanAMove(t *testing.T) {
 		require.NoError(t, err)
 		require.True(t, report.Until.After(after.EndTime))
 	})
-	// The source sends no heartbeats, so a slow step is a silence.
-	report.Gaps = slices.DeleteFunc(report.Gaps, func(gap api.HistoryGap) bool { return gap.Reason == api.GapSilent })
+	// The source sends no heartbeats, so a step of over 5 s is a silence.
+	mayBeSilent := time.Since(startTime) > 5*time.Second
+	report.Gaps = slices.DeleteFunc(report.Gaps, func(gap api.HistoryGap) bool { return mayBeSilent && gap.Reason == api.GapSilent })
 	require.Len(t, report.Gaps, 2)
 	fenced, unfenced := report.Gaps[0], report.Gaps[1]
 	require.Equal(t, []api.GapReason{api.GapMoved, api.GapMoved}, []api.GapReason{fenced.Reason, unfenced.Reason})

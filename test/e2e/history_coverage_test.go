@@ -17,6 +17,7 @@ import (
 func TestClaimsAreUncertainDuringLostCoverage(t *testing.T) {
 	t.Parallel()
 	cell, admin := harness.StartCell(t, localcell.Options{NodeCount: 1})
+	startTime := time.Now()
 	sendHolders(t, cell)
 	sendBodies(t, cell, 7, `"put_coverage":{"gaps":[{"reason":"no permission to list claims","rules":["device-conflict"]}]}`)
 	var list api.HolderList
@@ -39,11 +40,13 @@ func TestClaimsAreUncertainDuringLostCoverage(t *testing.T) {
 	})
 	stdout, stderr := runOnCell(t, cell, 0, append([]string{"usage", "--tenant", formulaTenant, "--output=json"}, listWindowFlags(since, until)...)...)
 	require.Contains(t, stderr, "cluster eu-1 had a source that could not observe its claims")
+	// The source sends no heartbeats, so a step of over 5 s is a silence.
+	isSilent := time.Since(startTime) > 5*time.Second && strings.Contains(stderr, "had a silent source")
 	isUncertain := map[api.UsageKind]bool{}
 	for line := range strings.Lines(stdout) {
 		var row api.ResourceHours
 		require.NoError(t, json.Unmarshal([]byte(line), &row))
 		isUncertain[row.Kind] = row.Uncertain
 	}
-	require.Equal(t, map[api.UsageKind]bool{api.UsageRequest: strings.Contains(stderr, "had a silent source"), api.UsageDevice: true, api.UsageCounter: true}, isUncertain)
+	require.Equal(t, map[api.UsageKind]bool{api.UsageRequest: isSilent, api.UsageDevice: true, api.UsageCounter: true}, isUncertain)
 }

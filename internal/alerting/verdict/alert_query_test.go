@@ -54,7 +54,11 @@ func drawQuery(t *rapid.T, alerts []api.Alert) api.AlertQuery {
 	}
 }
 
-func TestAlertQueriesMatchLinearScan(t *testing.T) {
+func TestAlertQueriesMatchLinearScan(t *testing.T) { checkAlertQueries(t, false) }
+
+func TestAlertQueriesMatchLinearScanAcrossAnActivation(t *testing.T) { checkAlertQueries(t, true) }
+
+func checkAlertQueries(t *testing.T, activatesStormBlocks bool) {
 	store, random := newTestStore(t, Options{TailBytes: 100_000}), rand.New(rand.NewPCG(1, 2))
 	var alerts []api.Alert
 	for resultCount := 0; len(alerts) < partitionAlertCount+3000; resultCount++ {
@@ -63,7 +67,7 @@ func TestAlertQueriesMatchLinearScan(t *testing.T) {
 		for index := range random.IntN(100) {
 			result.Alerts = append(result.Alerts, newRandomAlert(random, result.Cluster, int64(len(alerts)+index+1), nameCount))
 		}
-		if resultCount == 150 {
+		if activatesStormBlocks && resultCount == 150 {
 			store.ApplyFeatureVersion(feature.Release031) // From here on, a block whose first and last times are equal has runs.
 		}
 		store.now = store.now.Add(time.Duration(random.IntN(5)-1) * time.Second)

@@ -21,8 +21,9 @@ func TestPacerSharesItsRateAmongTheSources(t *testing.T) {
 	}
 	require.Zero(t, runSources(50))
 	require.InEpsilon(t, 25*time.Millisecond, runSources(300), 0.02)
-	pacer.isContended = func() bool { return true }
-	require.InEpsilon(t, 25*time.Millisecond, runSources(300/contendedRateDivisor), 0.02)
 	require.Equal(t, maxBatchInterval, runSources(2000))
 	require.Zero(t, runSources(1))
+
+	pacer.isContended = func() bool { return true }
+	require.InEpsilon(t, 25*time.Millisecond, runSources(300/contendedRateDivisor), 0.02)
 }

@@ -119,6 +119,7 @@ func TestRepeatedReliefEndsAndLeavesEachTargetBelowItsSource(t *testing.T) {
 			}
 		}
 		var moves []api.PlannedMove
+		formerCells := map[string][]string{}
 		for round := 0; ; round++ {
 			require.Less(t, round, 20, "the moves do not end")
 			loads, overloaded := map[string]Load{}, []string{}
@@ -141,6 +142,8 @@ func TestRepeatedReliefEndsAndLeavesEachTargetBelowItsSource(t *testing.T) {
 				return
 			}
 			for _, move := range moves {
+				require.NotContains(t, formerCells[move.Cluster], move.To, "cluster %s returns to a cell that it has left", move.Cluster)
+				formerCells[move.Cluster] = append(formerCells[move.Cluster], move.From)
 				rates[move.To][move.Cluster] = rates[move.From][move.Cluster]
 				delete(rates[move.From], move.Cluster)
 			}

@@ -56,14 +56,22 @@ func TestSilentConnectionIsReplacedBeforeItsPingTimesOut(t *testing.T) {
 	server.Listener, server.EnableHTTP2 = listener, true
 	server.StartTLS()
 	defer server.Close()
-	source, err := New(&rest.Config{Host: server.URL, TLSClientConfig: rest.TLSClientConfig{Insecure: true}})
-	require.NoError(t, err)
-	_, err = source.ReadRevision(t.Context())
-	require.NoError(t, err)
 
-	// No request is pending, and the ping's timeout changes no pool.
-	listener.freezeCount.Add(1)
-	require.Eventually(t, func() bool { return source.transport.failureCount.Load() > 0 }, 10*time.Second, 10*time.Millisecond)
+	// If this process stalls for a second, the ping's timeout closes the connection first. That attempt is repeated.
+	for deadline := time.Now().Add(time.Minute); ; {
+		source, err := New(&rest.Config{Host: server.URL, TLSClientConfig: rest.TLSClientConfig{Insecure: true}})
+		require.NoError(t, err)
+		if _, err = source.ReadRevision(t.Context()); err == nil && !source.transport.isChecking.Load() {
+			// No request or check is pending, and the ping's timeout changes no pool.
+			previousCount := source.transport.failureCount.Load()
+			listener.freezeCount.Add(1)
+			time.Sleep(pingInterval + pingTimeout)
+			if source.transport.failureCount.Load() > previousCount {
+				return
+			}
+		}
+		require.True(t, time.Now().Before(deadline), "no silent connection was replaced; the last read has returned the error %v", err)
+	}
 }
 
 func TestIdleConnectionWithoutPingsIsNotSilent(t *testing.T) {
