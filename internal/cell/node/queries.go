@@ -47,6 +47,7 @@ func (n *Node) GetPartialStatus(names []string) api.Status {
 func (n *Node) buildStatus(names []string) api.Status {
 	isCaughtUp := n.freshness.isCaughtUp.Load()
 	status := api.Status{Node: n.options.Name, Health: *n.health.Load()}
+	status.Memory.LimitBytes = n.options.getTotalLedgerBytes() // The health lacks it until a tick after the state is loaded.
 	expectedNames := n.Config().ExpectedClusters
 	progress := n.tracker.ListProgress() // It is read first, so that the clusters include all that it covers.
 	if names == nil {
