@@ -41,6 +41,8 @@ type View struct {
 	clients map[string]cachedClient
 	// lastClusters holds each cell's last reported clusters, to name them while it is unreachable.
 	lastClusters map[string][]api.ClusterStatus
+	// lastMoves holds the directory's records from before each of those reports.
+	lastMoves map[string]map[string]api.Move
 	// loadTimeouts holds the last time at which each cell did not answer ListLoads in time.
 	loadTimeouts map[string]time.Time
 }
@@ -59,6 +61,7 @@ func NewView(ownership *Ownership, credentials Credentials) *View {
 		credentials:  credentials,
 		clients:      map[string]cachedClient{},
 		lastClusters: map[string][]api.ClusterStatus{},
+		lastMoves:    map[string]map[string]api.Move{},
 		loadTimeouts: map[string]time.Time{},
 	}
 }
@@ -222,6 +225,7 @@ func (v *View) fetchStatus(ctx context.Context, cell string) (api.Status, error)
 }
 
 func (v *View) fetchReport(ctx context.Context, cell string) cellReport {
+	moves := v.ownership.Index().CellMap().Moves
 	status, err := v.fetchStatus(ctx, cell)
 	summary := api.CellStatus{Cell: cell, State: api.StateUnchecked, Node: status.Node, Warnings: status.Warnings}
 	v.mutex.Lock()
@@ -242,7 +246,7 @@ func (v *View) fetchReport(ctx context.Context, cell string) cellReport {
 		if hasPartialStatus(ctx) {
 			return cellReport{summary, status.Clusters, status.HasAllClusters(), status.LagsDirectory}
 		}
-		v.lastClusters[cell] = status.Clusters
+		v.lastClusters[cell], v.lastMoves[cell] = status.Clusters, moves
 	}
 	// A node that is not ready may list only some of its clusters.
 	isListed := map[string]bool{}
@@ -261,7 +265,8 @@ func (v *View) fetchReport(ctx context.Context, cell string) cellReport {
 	return cellReport{summary, slices.Concat(status.Clusters, clusters), status.HasAllClusters(), status.LagsDirectory}
 }
 
-// listUnreportedClusters returns the clusters that the directory gives to cell, and of which known has no epoch.
+// listUnreportedClusters returns the clusters that have moved to cell since its last report, and of which known has no epoch.
+// The directory learns of no deletion, so an older record says nothing. The caller holds v.mutex.
 func (v *View) listUnreportedClusters(cell string, known []api.ClusterStatus) (clusters []api.ClusterStatus) {
 	index, isKnown := v.ownership.Index(), map[string]bool{}
 	for _, cluster := range known {
@@ -269,7 +274,8 @@ func (v *View) listUnreportedClusters(cell string, known []api.ClusterStatus) (c
 		isKnown[name] = true
 	}
 	for name, move := range index.CellMap().Moves {
-		if !isKnown[name] && move.Done && !move.Deleted && move.To == cell {
+		hasArrived := move.Generation > 0 && move.From != cell && move.To == cell && move.Done && !move.Deleted
+		if hasArrived && !isKnown[name] && move != v.lastMoves[cell][name] {
 			clusters = append(clusters, api.ClusterStatus{Cluster: name})
 		}
 	}

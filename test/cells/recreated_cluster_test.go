@@ -92,3 +92,25 @@ func TestConfirmedDrainKeepsADeletedEpochRefused(t *testing.T) {
 	waitForReply(t, directory, "eu-1@2:1", "200")
 	require.Contains(t, postViolation(t, directory, "eu-1:2"), "send to eu-1@2")
 }
+
+func TestFleetStatusOmitsDeletedClustersOfAnUnreachableCell(t *testing.T) {
+	t.Parallel()
+	fleet, operator := startFleet(t, regions[:2], localcell.Options{NodeCount: 1})
+	europe, america := fleet.Cells[0], fleet.Cells[1]
+	sendViolations(t, operator, "us-1:1", "us-deleted:1", "eu-deleted:1")
+	moveCluster(t, operator, "eu-deleted", "america")
+	for _, name := range []string{"us-deleted", "eu-deleted"} {
+		runCommand(t, america, 0, "clusters", "delete", name, "--yes")
+	}
+	harness.WaitUntil(t, func(c *assert.CollectT) {
+		var cellMap api.CellMap
+		require.NoError(c, newClient(t, europe).Call(t.Context(), "GET", "/v1/cells", nil, &cellMap))
+		require.True(c, cellMap.Moves["eu-deleted"].Done)
+	})
+	waitForFleetStatus(t, europe, `america +current`)
+
+	america.Kill()
+	status := runCommand(t, europe, 3, "status", "--fleet", "--exit-code")
+	require.Contains(t, status, "us-1")
+	require.NotContains(t, status, "-deleted")
+}
