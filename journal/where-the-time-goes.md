@@ -193,6 +193,33 @@ On the busy host, a pinned busy loop competes for five of each node's eight core
 | Ten times | They just missed a batch: the cell paces its sources to 50 ms. |
 | 10,000 agents | Waiting for one thread, the leader's loop. Hedges add to its work just when it is behind. The generator was late too, so the sender's and the feed's tails are partly its own. |
 
+## The busy host after the changes, at 7641523b
+
+The method, the limit and seed 11 are those of the last table. It is one run, with 0.7 s stolen, and every verdict matched. Only this load was split into phases again; [the manual](../docs/reference/performance.md#one-cell) has the totals of the others.
+
+| | Median, ms | 90% | p99 |
+|---|---|---|---|
+| **Commit to alert** | 92 | 158 | **246**, or 41 times its limit. The last took 340. |
+| Sender | 26 | 46 | 53 |
+| Admission | 3.2 | 10 | 27 |
+| Log write and replication | 7.9 | 20 | 38 |
+| Evaluation | 14 | 40 | 63 |
+| Result proposal | 5.8 | 26 | 84 |
+| Result commit | 9.3 | 19 | 36 |
+| Publication | 8.3 | 25 | 84 |
+| Feed | 3.6 | 11 | 22 |
+| The last node's alert after the first node's | 11 | | 125 |
+
+Of its 8 cores the leader used 42% for computing, 2% for collecting and scheduling, 3% for the network and 2% for the disk, and a follower 33%, 2%, 1% and 2%. On average 3.5 and 2.4 threads waited for a core.
+The leader took 27 µs for an action instead of 34. The p99 was 265 ms in the largest cluster, 224 in the other affected ones and 185 in the healthy ones.
+
+**Why the slowest were slowest.** 82% of the slowest 1% were due within 250 ms before a collection ended on the leader, against 22% of all.
+
+**What stands in the way** of 100 ms for healthy clusters: pacing takes up to 53 ms, and each of the seven later phases can wait for a shared core. Without the busy loops those clusters have 67 to 73 ms.
+
+**10,000 agents did not gain.** Against the nodes of release 0.3.0, with the same client, the p99 was higher in all three pairs, and 4.2 s with the leader killed. The cause of that difference was not traced.
+The collector's smaller headroom is a suspect, since it also took 1 GiB off the peak. The leader's cost for a batch, and the second encoding of each action, are unchanged.
+
 ## NATS JetStream as a peer
 
 `bench/jetstream` sends the same batches through three servers. [The results](studies/earlier-figures.md#compared-with-nats-jetstream) are from the same machine, alternated with dc56bba6.

@@ -14,6 +14,9 @@ These are what the fixes of feature version 4 left, as their authors reported it
 | Catch-up | From reading: a node whose leader has truncated the entries that it needs copies a checkpoint, whatever history its peers have. |
 | The console | The text of a failed acknowledgement. |
 
+At a load average of 150, two fault scenarios reached their timeouts in one run, and passed on a less loaded machine. `LiveDamage` was reading the verdicts of a restored node. `LostHistory` found no moment without a gap, although its clusters advanced.
+`RollingUpgrade` failed once without `-short` at such a load, and its output was not kept.
+
 Two observations have no cause yet. `TestNewClustersGoToTheirPinOrTheLeastLoadedCell` failed once at a load average above 150, and then passed 45 runs.
 In a 20-minute mix of loads with 23 node faults, one alert of the quiet cluster took 32 s.
 

@@ -405,3 +405,59 @@ Three nodes and the generator had 8 cores each of an otherwise idle AMD EPYC vir
 | | p99 of the healthy clusters | 75, 81 and 151 ms |
 | `--preset many-clusters --sender agents --duration 15s`, 11 runs with small variations | p99 | 203 to 283 ms |
 | `--backlog 8000000 --compress` | Checked actions a second | 1.84M, 2.06M and 2.08M |
+
+## Release 0.3.0
+
+The [method and the loads](../../docs/reference/performance.md#one-cell) are the current ones, but the generator still coupled its clusters.
+Each value is one run. The runs alternated with release 0.2.0, and each pair had a seed of its own. Latencies are from commit to alert.
+
+| Load | Measure | Target | Result | Release 0.2.0 |
+|---|---|---|---|---|
+| `reference` | p99 | | 14.1, 14.9, 13.9 ms | 15.6, 15.5, 17.3 ms |
+| | CPU time of the busiest node for an action | 20 µs: **missed** | 58, 59, 54 µs | 58, 56, 60 µs |
+| | Peak memory | | 1,227, 1,265, 1,208 MiB | 1,110, 1,236, 1,036 MiB |
+| `reference-kill` | Latest alert | | 108, 115, 79 ms | 128, 125, 67 ms |
+| `archive` | p99; latest alert | No loss | 14.9, 14.4 ms; 47, 38 ms | |
+| `bad-release` | p99 of the largest cluster | 1 s: met | 183, 117, 96 ms | 35, 39, 35 s |
+| | p99 of the healthy clusters | 100 ms: **missed once** | 101, 83, 68 ms | 1.5, 1.1, 1.4 s |
+| `bad-release-kill` | p99 of the largest cluster | 1 s: met | 282, 199, 184 ms | 42, 34 s |
+| | p99 of the healthy clusters | 100 ms: **missed once** | 158, 84, 75 ms | 378, 605 ms |
+| `many-clusters` | p99 | 250 ms: met | 128, 81, 146 ms | 1.1, 1.0, 1.4 s |
+| | Peak memory | | 5,466, 5,324, 5,526 MiB | 4,036, 4,027, 3,979 MiB |
+| `many-agents` | p99 | 250 ms: **missed twice** | 249.5, 423, 397 ms | Too many connections |
+| `ten-times` | p99 | See below | 69, 68, 66 ms | 1,567, 75, 72 ms |
+| | Peak memory | See below | 3,935, 4,027, 3,581 MiB | 3,721, 3,684, 3,719 MiB |
+| `ten-times-kill` | Latest alert | 500 ms: met in both runs | 213, 273 ms | Not run |
+| `backlog` | Checked actions/s | 3M: **missed** | 2.18M, 1.87M, 2.06M | 1.87M, 2.03M, 2.05M |
+| `saturation` | Checked actions/s of the relay | | 376,000, 388,000 | Not run |
+| `overload` | Checked actions/s of the relay | 90% of the best: no lower than in `saturation` | 445,000, 488,000, 507,000 | 58,000, 86,000, 86,000 |
+| | p99 of the quiet clusters | 3 s: met | 0.88, 1.11, 0.89 s | 5.1, 3.5, 4.1 s |
+
+- `reference`, both bad releases and both loads of 10,000 clusters ran at commit 95228298 with seeds 7401 to 7403, and so did the third `overload`. The others ran at b0867117 with seeds 7301 to 7303.
+- A row with two values had two complete runs. A third `ten-times-kill` reached the time limit of the series during its verification.
+- The host withheld CPU time during the first runs of release 0.2.0 with seed 7301, which probably explains its 1,567 ms. The other two runs of `ten-times` differ little between the releases.
+- The agents of `many-agents` knew only the leader, because the generator could open 20,000 files. They neither hedged nor failed over.
+- With an archive, a node peaked at 2.4 GiB. On a busy machine, [two of three runs](../archive-index.md#density-and-cost) with the index had a stall, of 232 and 493 ms.
+
+### Ten times the fleet for twenty minutes
+
+The load of `ten-times` ran once for 20 minutes at commit b0867117, with TLS. Three nodes and three generators each had a virtual machine with 8 vCPUs of a shared host. Every verdict and alert was right.
+
+| Measure | Target | Result |
+|---|---|---|
+| p99 of each generator's alerts | 100 ms: **missed** | 385, 422 and 1,191 ms |
+| Peak memory of a node | 4 GiB: **missed** | 5.1 GiB |
+
+The p99 and the memory both grew during the run. [The journal](../ten-times-the-fleet.md#twenty-minutes-after-the-redesigns) has the command and the course.
+
+### Ten cells of release 0.3.0
+
+[`bench/growth.sh`](../../docs/internals/simulator.md#a-growing-fleet) ran once at commit 198df3b1, with 30 nodes on virtual machines of 8 vCPUs and TLS. 6,000 clusters sent 3M actions/s for almost four minutes.
+A node was killed or paused every 15 s, eleven in all, and one leader lost three of its CPUs.
+
+| Alerts | p50 | p99 | Latest |
+|---|---|---|---|
+| Before the first fault, by 10 s interval | 63 to 75 ms | 0.24 to 0.53 s | 2.0 s |
+| All at full load | 66 ms | 3.7 s | 21 s |
+
+**This run broke the promise of a p99 under 3 s.** Of the 30 generators, 26 verified all their verdicts, and four had not finished when the run ended. [The journal](../growing-a-fleet.md#ten-cells-with-automatic-balancing) has the command and the causes.
