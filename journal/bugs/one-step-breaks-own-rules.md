@@ -18,7 +18,7 @@ whose cluster then waited for good.
 A snapshot and a rebuild spend the budget in the order of the keys, because the order of the records differs between nodes. A loaded ledger lists exactly the stored conditions, so the file's format is unchanged.
 
 The bits of the subjects still double a ledger of plain pods. In 768 MiB, a snapshot of 2 million peaked at 671 MiB, and one of 3 million exceeded the container. So under own rules a new snapshot may take
-only half of the ledgers' limit. A label that every pod breaks can still double a ledger that has grown to its limit (`TestOpenBugResultsOfOwnRulesDoubleAFullLedger`). A smaller record for each subject would need another count from feature version 4 on.
+only half of the ledgers' limit. A ledger that has grown to its limit needed [a further fix](own-rules-double-a-full-ledger.md).
 
 **A log of feature version 3** has digests that cover the keys of the conditions, so it lists them all. A snapshot there that at least doubles its ledger is first evaluated in a ledger of its own, and waits until
 three times the size of its conditions is free. That stops one cluster instead of the cell: on a directory on which release 0.3.0 was killed at 768 MiB, the node peaked at 183 MiB and checked

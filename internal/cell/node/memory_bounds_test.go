@@ -251,16 +251,22 @@ func buildPodSnapshot(name string, podCount int64) action.Action {
 	return action.Action{Cluster: name, Version: 1, Body: snapshot}
 }
 
-func TestOpenBugResultsOfOwnRulesDoubleAFullLedger(t *testing.T) {
-	c := startSmallCell(t, FeatureVersion)
-	require.NoError(t, c.applyConfig("n1", buildPodRules(1, "!has(pod.namespace)"), 1))
-	last := c.fillLedger(testCluster)
-	actions := buildRemovals(last, 1, 1, 1)
-	actions[0].Body = &action.PutNamespace{Name: buildBind(0).Namespace}
-	require.NoError(t, c.submitActions("n1", actions...))
-	c.RunFor(5 * time.Second)
-	require.Greater(t, c.nodes["n1"].Status().Memory.LedgerBytes, int64(smallMemoryLimitBytes/8*5), "the bug is fixed: remove its known issue")
-	t.Skip("expected failure")
+func TestResultsOfOwnRulesDoNotDoubleAFullLedger(t *testing.T) {
+	for name, expression := range map[string]string{"broken": "!has(pod.namespace)", "failed": "!has(pod.namespace) || int(pod.name) > 0"} {
+		t.Run(name, func(t *testing.T) {
+			c := startSmallCell(t, FeatureVersion)
+			require.NoError(t, c.applyConfig("n1", buildPodRules(1, expression), 1))
+			last := c.fillLedger(testCluster)
+			fullBytes := c.nodes["n1"].Status().Memory.LedgerBytes
+			actions := buildRemovals(last, 1, 1, 1)
+			actions[0].Body = &action.PutNamespace{Name: buildBind(0).Namespace}
+			require.NoError(t, c.submitActions("n1", actions...))
+			c.RunFor(5 * time.Second)
+			ledgerBytes := c.nodes["n1"].Status().Memory.LedgerBytes
+			require.Greater(t, ledgerBytes, fullBytes+16*last, "every pod has a result")
+			require.Less(t, ledgerBytes, int64(smallMemoryLimitBytes/8*5))
+		})
+	}
 }
 
 func TestSnapshotUnderOwnRulesNeedsRoomForTheirResults(t *testing.T) {

@@ -12,6 +12,7 @@ import (
 	"github.com/to-harbor/plimsoll/internal/engine/ledger/report"
 	"github.com/to-harbor/plimsoll/internal/engine/ledger/router"
 	"github.com/to-harbor/plimsoll/internal/engine/ledger/settings"
+	"github.com/to-harbor/plimsoll/internal/engine/ledger/store"
 	"github.com/to-harbor/plimsoll/internal/engine/rules"
 )
 
@@ -173,6 +174,22 @@ func (c contents) VisitReferrers(kind rules.ObjectKind, key string, visit func(i
 	default:
 		c.router.VisitListed(router.Claim, key, visit)
 	}
+}
+
+func (c contents) FindObject(kind rules.ObjectKind, id string) store.Handle {
+	return c.router.GetDirectory().FindLiveObject(getRouterKind(kind), id)
+}
+
+func (c contents) GetID(kind rules.ObjectKind, handle store.Handle) string {
+	return c.router.GetDirectory().GetID(getRouterKind(kind), handle)
+}
+
+func (c contents) SortObjects(kind rules.ObjectKind, handles []store.Handle) []store.Handle {
+	return c.router.GetDirectory().SortObjects(getRouterKind(kind), handles)
+}
+
+func (c contents) VisitByHash(kind rules.ObjectKind, hash store.Hash, visit func(id, namespace string)) {
+	c.router.GetDirectory().VisitByHash(getRouterKind(kind), hash, visit)
 }
 
 func (c contents) FindIndex(kind rules.ObjectKind, name string) (uint32, bool) {

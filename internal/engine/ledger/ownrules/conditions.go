@@ -94,12 +94,9 @@ func (r *ownRule) getMask(decided outcome) rules.Mask {
 
 // updateConditions reports how after differs from the last result of the subject key, which is nil if it is gone.
 func (s *Set) updateConditions(kind rules.ObjectKind, key string, subject *rules.Object, after result, isStated bool) {
-	var before result
 	conditions := &s.kinds[kind].conditions
-	record := conditions.Find(key)
-	if record != 0 {
-		before = *conditions.Get(record)
-	} else if after == (result{}) {
+	before := conditions.get(key)
+	if before == (result{}) && after == (result{}) {
 		return
 	}
 	view := &subjectView{set: s, key: key, subject: cmp.Or(subject, new(rules.Object)), isAdopted: !isStated && s.reporter.IsAdoption()}
@@ -107,12 +104,7 @@ func (s *Set) updateConditions(kind rules.ObjectKind, key string, subject *rules
 	if after.unlisted, isDeferred = s.selectUnlisted(view, kind, before, after.outcome); isDeferred {
 		return
 	}
-	if after == (result{}) {
-		conditions.Remove(record)
-		s.hasGarbage = true
-	} else {
-		*conditions.Get(conditions.Ensure(key, result{})) = after
-	}
+	s.hasGarbage = conditions.put(key, after) || s.hasGarbage
 
 	// An action that changes nothing of what a failed rule reads cannot have broken it.
 	isUnchecked := isStated || after.failedInputs != before.failedInputs
@@ -139,9 +131,9 @@ func (s *Set) updateConditions(kind rules.ObjectKind, key string, subject *rules
 	}
 }
 
-// removeVanishedSubjects ends the conditions of the subjects that a snapshot has removed.
+// removeVanishedSubjects ends the listed conditions of the subjects that a snapshot has removed.
 func (s *Set) removeVanishedSubjects(kind rules.ObjectKind) {
-	conditions := &s.kinds[kind].conditions
+	conditions := &s.kinds[kind].conditions.listed
 	for _, record := range slices.Collect(conditions.All()) {
 		if key := conditions.GetKey(record); s.readSubject(kind, key) == nil {
 			s.evaluateSubject(kind, key, nil, false)
@@ -151,7 +143,7 @@ func (s *Set) removeVanishedSubjects(kind rules.ObjectKind) {
 
 func (s *Set) forgetConditions() {
 	for kind := range s.kinds {
-		s.kinds[kind].conditions.Free()
+		s.kinds[kind].conditions.free()
 		for _, rule := range s.kinds[kind].rules {
 			rule.failureCount, rule.unlistedCount, rule.unlistedMask = 0, 0, 0
 		}
@@ -168,9 +160,9 @@ func (s *Set) Answer(query *report.Query) bool {
 		if index >= 0 && query.Subject == report.UnlistedSubject {
 			return report.Answer(query, current.rules[index].unlistedChecks, unlistedView{current.rules[index]})
 		}
-		if record := current.conditions.Find(key); index >= 0 && record != 0 {
+		if stored := current.conditions.get(key); index >= 0 && stored != (result{}) {
 			rule := current.rules[index]
-			view := &subjectView{set: s, rule: rule, key: key, subject: s.readSubject(kind, key), after: rule.getMask(current.conditions.Get(record).outcome)}
+			view := &subjectView{set: s, rule: rule, key: key, subject: s.readSubject(kind, key), after: rule.getMask(stored.outcome)}
 			return report.Answer(query, rule.checks[:1], view) || report.Answer(query, rule.checks[1:], view)
 		}
 	}

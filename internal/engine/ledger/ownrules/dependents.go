@@ -2,10 +2,13 @@ package ownrules
 
 import (
 	"encoding/binary"
+	"slices"
 	"strings"
 
 	"github.com/to-harbor/plimsoll/internal/engine/expression"
 	"github.com/to-harbor/plimsoll/internal/engine/ledger/records"
+	"github.com/to-harbor/plimsoll/internal/engine/ledger/router"
+	"github.com/to-harbor/plimsoll/internal/engine/ledger/store"
 	"github.com/to-harbor/plimsoll/internal/engine/rules"
 )
 
@@ -103,9 +106,9 @@ func (x *poolIndex) reclaim() {
 // namespaceIndex lists the pods and claims of each namespace. A rule seldom reads a change of a namespace that has any,
 // so the index is built for the first, and dropped once maintaining it has cost as much as building it.
 type namespaceIndex struct {
-	// members is nil while there is no index. A value has the kind, length and identifier of each object. It may repeat
+	// members is nil while there is no index. A value has the router.HashID of each object of one of placedKinds. It may repeat
 	// one, or keep one that is gone.
-	members          map[string][]byte
+	members          map[string]*[len(placedKinds)][]store.Hash
 	remainingUpdates int
 	// pending has the objects that the current action states. Their namespace is known only once they are recorded.
 	pending []byte
@@ -146,14 +149,19 @@ func (x *namespaceIndex) indexPending(contents Contents) {
 }
 
 func (x *namespaceIndex) insert(kind rules.ObjectKind, id, namespace string) {
-	// An assignment replaces the key of a map too, so each needs a copy of it.
-	x.members[strings.Clone(namespace)] = appendMember(x.members[namespace], kind, id)
+	members := x.members[namespace]
+	if members == nil {
+		members = new([len(placedKinds)][]store.Hash)
+		x.members[strings.Clone(namespace)] = members
+	}
+	hashes := &members[slices.Index(placedKinds[:], kind)]
+	*hashes = append(*hashes, router.HashID(id))
 }
 
-// visit passes visit at least the pods and claims of namespace.
+// visit passes visit the pods and claims of namespace, with repeats.
 func (x *namespaceIndex) visit(contents Contents, namespace string, visit func(kind rules.ObjectKind, id string)) {
 	if x.members == nil {
-		x.members = map[string][]byte{}
+		x.members = map[string]*[len(placedKinds)][]store.Hash{}
 		for _, kind := range placedKinds {
 			contents.VisitAll(kind, func(id, namespace string) {
 				x.insert(kind, id, namespace)
@@ -161,5 +169,17 @@ func (x *namespaceIndex) visit(contents Contents, namespace string, visit func(k
 			})
 		}
 	}
-	visitMembers(x.members[namespace], visit)
+	members := x.members[namespace]
+	if members == nil {
+		return
+	}
+	for index, kind := range placedKinds {
+		for _, hash := range members[index] {
+			contents.VisitByHash(kind, hash, func(id, actualNamespace string) {
+				if actualNamespace == namespace {
+					visit(kind, id)
+				}
+			})
+		}
+	}
 }

@@ -16,7 +16,7 @@ type outcome struct{ broken, failed uint64 }
 type result struct {
 	outcome
 	// failedInputs combines the fingerprints of the groups that have a failed rule.
-	failedInputs fingerprint
+	failedInputs uint64
 	// unlisted has those of the broken and failed rules whose condition the report.Tracker does not store.
 	unlisted uint64
 }
@@ -191,8 +191,7 @@ func (s *Set) computeResult(kind rules.ObjectKind, subject *rules.Object, candid
 		computed.broken |= decided.broken & candidates
 		computed.failed |= decided.failed & candidates
 		if decided.failed&candidates != 0 {
-			computed.failedInputs[0] ^= inputs[0]
-			computed.failedInputs[1] ^= inputs[1]
+			computed.failedInputs ^= inputs[0]
 		}
 	}
 	return computed

@@ -17,7 +17,6 @@ import (
 	"reflect"
 	"slices"
 	"strings"
-	"unsafe"
 
 	"github.com/to-harbor/plimsoll/action"
 	"github.com/to-harbor/plimsoll/internal/config"
@@ -44,6 +43,13 @@ type Contents interface {
 	VisitAll(kind rules.ObjectKind, visit func(key, namespace string))
 	// VisitReferrers passes visit the pods on a node or the claims in a pool, after a Flush, or the pods that list a claim.
 	VisitReferrers(kind rules.ObjectKind, key string, visit func(id string))
+	// FindObject returns the record of a live pod or claim, which is valid until the end of the action, or the zero Handle.
+	FindObject(kind rules.ObjectKind, id string) store.Handle
+	GetID(kind rules.ObjectKind, handle store.Handle) string
+	// SortObjects sorts handles by their identifiers, and returns them without repeats.
+	SortObjects(kind rules.ObjectKind, handles []store.Handle) []store.Handle
+	// VisitByHash passes visit each live pod or claim whose identifier has the router.HashID hash.
+	VisitByHash(kind rules.ObjectKind, hash store.Hash, visit func(id, namespace string))
 	// FindIndex returns the router's index of a namespace or node.
 	FindIndex(kind rules.ObjectKind, name string) (uint32, bool)
 	GetNamespaceName(index uint32) string
@@ -66,7 +72,7 @@ type kindState struct {
 	readers  []*group
 	isReadBy [rules.ObjectKindCount]bool
 	// conditions has the subjects that break or fail a rule.
-	conditions records.Map[result]
+	conditions resultTable
 	// measureBits has the rules that stand for a measure. usages has the subjects that count for one: the tenant, and
 	// then the index of each such measure with the amount.
 	measureBits uint64
@@ -75,6 +81,8 @@ type kindState struct {
 	fingerprints store.Dictionary[struct{}]
 	// touched has the objects that the current action may have changed. The value is set if it stated one.
 	touched map[string]bool
+	// dependents has further touched pods or claims, with repeats. One change can touch all of them, so they take 4 bytes each.
+	dependents []store.Handle
 }
 
 func (k *kindState) isUsed() bool { return len(k.rules)+len(k.readers) > 0 }
@@ -111,7 +119,7 @@ func New(context *batch.Context, tracker *report.Tracker, cluster string, defini
 	s.resolver = s.resolve
 	s.listing = listing{tracker: tracker, budgetBytes: NoListingBudget}
 	for kind := range s.kinds {
-		s.kinds[kind].conditions.SetHeap(context.Heap)
+		s.kinds[kind].conditions.setHeap(context.Heap)
 		s.kinds[kind].usages.SetHeap(context.Heap)
 		s.kinds[kind].fingerprints.Heap = context.Heap
 	}
@@ -218,7 +226,7 @@ func (s *Set) touchRemoved(kind rules.ObjectKind, id string) {
 	if s.kinds[kind].measureBits != 0 {
 		s.updateUsage(kind, id, nil, 0)
 	}
-	if s.kinds[kind].conditions.Find(id) != 0 {
+	if s.kinds[kind].conditions.has(id) {
 		s.touchStated(kind, id)
 	} else if kind == rules.ClaimObject {
 		s.forgetFingerprints(kind, id)
@@ -227,10 +235,39 @@ func (s *Set) touchRemoved(kind rules.ObjectKind, id string) {
 }
 
 func (s *Set) touchDependent(kind rules.ObjectKind, key string) {
-	if target := &s.kinds[kind]; target.isUsed() && !target.touched[key] {
-		store.Put(&target.touched, strings.Clone(key), false)
-		s.hasTouched = true
+	target := &s.kinds[kind]
+	if !target.isUsed() || target.touched[key] {
+		return
 	}
+	s.hasTouched = true
+	// Before the end of an action, a later change can replace the record.
+	if s.reporter != nil && slices.Contains(placedKinds[:], kind) {
+		if handle := s.contents.FindObject(kind, key); handle != 0 {
+			target.dependents = append(target.dependents, handle)
+			return
+		}
+	}
+	store.Put(&target.touched, strings.Clone(key), false)
+}
+
+// visitTouched passes visit each touched object of kind once, in the order of the keys, and forgets them.
+func (s *Set) visitTouched(kind rules.ObjectKind, visit func(key string, isStated bool)) {
+	current := &s.kinds[kind]
+	keys := slices.Sorted(maps.Keys(current.touched))
+	for _, handle := range s.contents.SortObjects(kind, current.dependents) {
+		id := s.contents.GetID(kind, handle)
+		for ; len(keys) > 0 && keys[0] < id; keys = keys[1:] {
+			visit(keys[0], current.touched[keys[0]])
+		}
+		if len(keys) == 0 || keys[0] != id {
+			visit(id, false)
+		}
+	}
+	for _, key := range keys {
+		visit(key, current.touched[key])
+	}
+	store.Empty(&current.touched)
+	store.Truncate(&current.dependents)
 }
 
 // FinishAction implements router.Observer.
@@ -327,7 +364,7 @@ func (s *Set) evaluateDefinition(kind rules.ObjectKind, subject *rules.Object) {
 // evaluateBody reads the identity of subject only if a rule can need it.
 func (s *Set) evaluateBody(kind rules.ObjectKind, id string, subject *rules.Object) {
 	candidates := s.listCandidates(kind, subject, s.placement)
-	if current := &s.kinds[kind]; candidates != 0 || current.conditions.Find(id) != 0 || current.usages.Find(id) != 0 {
+	if current := &s.kinds[kind]; candidates != 0 || current.conditions.has(id) || current.usages.Find(id) != 0 {
 		s.contents.ReadIdentity(kind, id, subject)
 		s.evaluateCandidates(kind, id, subject, candidates, true)
 	}
@@ -362,19 +399,18 @@ func (s *Set) evaluateCandidates(kind rules.ObjectKind, key string, subject *rul
 func (s *Set) evaluateTouched() {
 	for _, kind := range expression.SubjectKinds {
 		current := &s.kinds[kind]
-		if len(current.touched) == 0 {
+		if len(current.touched)+len(current.dependents) == 0 {
 			continue
 		}
 		if kind != rules.NamespaceObject {
 			s.flush()
 		}
-		for _, key := range slices.Sorted(maps.Keys(current.touched)) {
+		s.visitTouched(kind, func(key string, isStated bool) {
 			s.touchDependents(kind, key)
 			if len(current.rules) > 0 {
-				s.evaluateSubject(kind, key, s.readSubject(kind, key), current.touched[key])
+				s.evaluateSubject(kind, key, s.readSubject(kind, key), isStated)
 			}
-		}
-		store.Empty(&current.touched)
+		})
 	}
 	s.hasTouched = false
 	s.hasGarbage = true
@@ -397,6 +433,7 @@ func (s *Set) evaluateEverySubject(mergeEvents func()) {
 			continue
 		}
 		s.removeVanishedSubjects(kind)
+		current.conditions.beginSweep()
 		s.visitInListingOrder(kind, func(key string) {
 			if subject := s.readSubject(kind, key); subject != nil {
 				s.evaluateSubject(kind, key, subject, true)
@@ -405,13 +442,14 @@ func (s *Set) evaluateEverySubject(mergeEvents func()) {
 				mergeEvents()
 			}
 		})
+		current.conditions.finishSweep(func(removed result) { s.forgetUnlisted(kind, removed) })
 	}
 	s.hasGarbage = true
 }
 
 func (s *Set) reclaim() {
 	for kind := range s.kinds {
-		s.kinds[kind].conditions.Reclaim(false)
+		s.kinds[kind].conditions.listed.Reclaim(false)
 		s.kinds[kind].usages.Reclaim(false)
 		s.kinds[kind].fingerprints.Reclaim(false)
 	}
@@ -428,7 +466,7 @@ func (s *Set) Free() {
 		return
 	}
 	for kind := range s.kinds {
-		s.kinds[kind].conditions.Free()
+		s.kinds[kind].conditions.free()
 		s.kinds[kind].fingerprints.Free()
 	}
 	s.forgetUsage()
@@ -442,9 +480,7 @@ func (s *Set) CountBytes() (count int64) {
 	}
 	for kind := range s.kinds {
 		current := &s.kinds[kind]
-		count += current.conditions.CountBytes() + current.usages.CountBytes()
-		// The count decides where a ledger stops, so it must equal that of release 0.3.0, which has no result.unlisted.
-		count -= int64(current.conditions.Len()) * int64(unsafe.Sizeof(result{}.unlisted))
+		count += current.conditions.countBytes() + current.usages.CountBytes()
 	}
 	for _, current := range s.measures {
 		count += current.totals.CountBytes()

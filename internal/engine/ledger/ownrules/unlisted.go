@@ -127,6 +127,18 @@ func (s *Set) reportUnlisted(view *subjectView, wasUnlisted, isUnlisted bool) {
 	s.hasNewCounts = true
 }
 
+// forgetUnlisted is reportUnlisted for a subject that a snapshot has removed, and of which no condition was listed.
+func (s *Set) forgetUnlisted(kind rules.ObjectKind, removed result) {
+	for pending := removed.unlisted; pending != 0; pending &= pending - 1 {
+		rule := s.kinds[kind].rules[bits.TrailingZeros64(pending)]
+		rule.unlistedCount--
+		if removed.failed&rule.bit != 0 {
+			rule.failureCount--
+		}
+	}
+	s.hasNewCounts = true
+}
+
 // updateUnlistedConditions begins or ends the condition of each rule that stands for its unlisted ones.
 func (s *Set) updateUnlistedConditions() {
 	for kind := range s.kinds {

@@ -1,6 +1,8 @@
 package router
 
 import (
+	"slices"
+
 	"github.com/to-harbor/plimsoll/action"
 	"github.com/to-harbor/plimsoll/internal/engine/ledger/report"
 	"github.com/to-harbor/plimsoll/internal/engine/ledger/store"
@@ -97,6 +99,25 @@ func (d *Directory) VisitObjects(kind ObjectKind, visit func(id, namespace strin
 			visit(d.GetID(kind, handle), d.GetNamespaceName(d.GetNamespace(kind, handle)))
 		}
 	}
+}
+
+// HashID returns the hash under which the directory has the pod or claim id.
+func HashID(id string) store.Hash { return newObjectKey(Pod, id).hash }
+
+// VisitByHash is VisitObjects for the objects whose HashID is hash.
+func (d *Directory) VisitByHash(kind ObjectKind, hash store.Hash, visit func(id, namespace string)) {
+	for handle := range d.objects[kind].Lookup(hash) {
+		if d.getObject(kind, handle).isLive() {
+			visit(d.GetID(kind, handle), d.GetNamespaceName(d.GetNamespace(kind, handle)))
+		}
+	}
+}
+
+// SortObjects sorts handles by the identifiers of their objects, and returns them without repeats.
+func (d *Directory) SortObjects(kind ObjectKind, handles []store.Handle) []store.Handle {
+	handles = sortDistinct(handles)
+	slices.SortFunc(handles, func(a, b store.Handle) int { return compareIDs(d.GetKey(kind, a), d.GetKey(kind, b)) })
+	return handles
 }
 
 // VisitNames passes visit the name of each namespace, node or pool that has a row.

@@ -1,6 +1,10 @@
 package store
 
-import "github.com/to-harbor/plimsoll/internal/base/offheap"
+import (
+	"iter"
+
+	"github.com/to-harbor/plimsoll/internal/base/offheap"
+)
 
 // Hash is the non-zero hash of a key.
 type Hash = offheap.Hash
@@ -22,6 +26,17 @@ func (d *Dictionary[H]) Find(hash Hash, key string) Handle {
 		}
 	}
 	return 0
+}
+
+// Lookup iterates over the records whose key has hash.
+func (d *Dictionary[H]) Lookup(hash Hash) iter.Seq[Handle] {
+	return func(yield func(Handle) bool) {
+		for value := range d.index.Lookup(hash) {
+			if !yield(Handle(value)) {
+				return
+			}
+		}
+	}
 }
 
 // Insert adds a record whose key is not in the dictionary.
