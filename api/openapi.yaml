@@ -25,7 +25,7 @@ paths:
   /readyz:
     get:
       operationId: getReadiness
-      summary: The node has caught up and is in a quorum. Otherwise 503.
+      summary: The node has caught up, is in a quorum, and lacks no history that only a minority has. Otherwise 503.
       x-role: public
       security: []
       responses:

@@ -169,7 +169,7 @@ func (e *apiEndpoint) ConfigurePeers(ctx context.Context, options *transport.Opt
 func (e *apiEndpoint) Serve(ctx context.Context, served *service.Service, registry *prometheus.Registry) error {
 	options := e.serverOptions
 	options.Node, options.Incidents, options.Leases, options.Mover, options.Registry = served.Node, served.Incidents, served.Leases, served.Mover, registry
-	options.Archive, options.Changes = served.Archiver, served.Changes
+	options.Archive, options.Changes, options.PrepareRemoval = served.Archiver, served.Changes, served.Paging.PrepareRemoval
 	if e.identity != nil {
 		go e.identity.Watch(ctx, options.Logger)
 		go e.identity.WarnOfExpiry(ctx, options.Logger)

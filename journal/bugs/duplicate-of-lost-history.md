@@ -13,4 +13,4 @@ The duplicate's version reads `unchecked`. A member that is down may have the hi
 
 **Still open.** The history itself is gone once its last copy is erased, and backups and moves are refused until it expires.
 
-**Tests.** `TestDuplicateOfLostHistoryDoesNotStopItsCluster`, `TestHistoryOfAStoppedNodeIsNotLost`, `TestOpenBugReplacementOfAllDisksLosesHistory`.
+**Tests.** `TestDuplicateOfLostHistoryDoesNotStopItsCluster`, `TestHistoryOfAStoppedNodeIsNotLost`, `TestOpenBugLostHistoryBlocksBackups`.

@@ -68,6 +68,18 @@ func (t *Tracker) HasUndelivered() bool {
 	return false
 }
 
+// HasClaims reports whether node may be sending a notification whose reply it has yet to commit.
+func (t *Tracker) HasClaims(node string) bool {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	for _, cursor := range t.state.Cursors {
+		if len(cursor.Claims[node].Positions) > 0 {
+			return true
+		}
+	}
+	return false
+}
+
 func (s *State) getLastPosition(cursor *Cursor) uint64 {
 	if cursor.CountsAlerts {
 		return s.LastAlertSeq

@@ -127,7 +127,7 @@ func (p *poster) buildAssignmentReport(hasUntriedRequests bool) (report incident
 		return report, isAssigned && p.isDraining
 	case state.lastError != nil && state.lastReplyTime-max(state.failingSince, state.firstRetryTime) >= delay && !p.isPaused():
 		message := state.lastError.Error()
-		report.Error, report.Successor = strings.ToValidUTF8(message[:min(len(message), maxErrorBytes)], ""), p.selectSuccessor()
+		report.Error, report.Successor = strings.ToValidUTF8(message[:min(len(message), maxErrorBytes)], ""), p.selectSuccessor(p.NodeName)
 		return report, true
 	case state.hasReply && state.lastError == nil && len(state.assignment.Errors) > 0:
 		report.IsAccepted = true
@@ -137,11 +137,11 @@ func (p *poster) buildAssignmentReport(hasUntriedRequests bool) (report incident
 	}
 }
 
-// selectSuccessor returns the next caught-up member in the cyclic order of names, or "" if there is no other.
-func (n *Notifier) selectSuccessor() string {
+// selectSuccessor returns the caught-up member after name in the cyclic order of names, or "" if there is no other.
+func (n *Notifier) selectSuccessor(name string) string {
 	var names []string
 	for _, member := range n.Cell.GetHealth().Members {
-		if isEligible(member) && member.Name != n.NodeName {
+		if isEligible(member) && member.Name != name {
 			names = append(names, member.Name)
 		}
 	}
@@ -149,6 +149,6 @@ func (n *Notifier) selectSuccessor() string {
 		return ""
 	}
 	slices.Sort(names)
-	index, _ := slices.BinarySearch(names, n.NodeName)
+	index, _ := slices.BinarySearch(names, name)
 	return names[index%len(names)]
 }

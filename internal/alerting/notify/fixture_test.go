@@ -121,7 +121,7 @@ func (f *fixture) Status() api.Status {
 }
 
 func (f *fixture) GetHealth() *api.Health {
-	health := &api.Health{Waits: f.waits, FeatureVersion: f.featureVersion, Removed: f.isRemoved}
+	health := &api.Health{Waits: f.waits, FeatureVersion: f.featureVersion, Removed: f.isRemoved, ControlLeader: "n" + strconv.Itoa(f.leader)}
 	for _, node := range f.nodes {
 		if node.isNonMember {
 			continue

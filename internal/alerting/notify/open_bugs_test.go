@@ -98,18 +98,6 @@ func TestOpenBugBriefEarlyRecurrenceWithoutTimeHasNoPageInAnEmptySingleCell(t *t
 	t.Skip("expected failure")
 }
 
-func TestOpenBugRemovalOfTheLeaderRepeatsItsPushInFlight(t *testing.T) {
-	for isRemoved, expectedCount := range map[bool]int{false: 1, true: 2} {
-		f := newFixture(t, newWebhookReceiver("pager", config.WebhookIncidents))
-		f.replyDelay = 200 * time.Millisecond
-		f.raiseAlerts(1)
-		f.world.RunFor(50 * time.Millisecond)
-		f.leader, f.nodes[0].isNonMember, f.nodes[0].isCutOff = 1, isRemoved, isRemoved
-		require.Len(t, f.takeMessageIDs("pager", 5*time.Second), expectedCount)
-	}
-	t.Skip("expected failure")
-}
-
 func TestOpenBugLostQuorumOfANodeThatNeverReturnsStaysOpenAtAWebhook(t *testing.T) {
 	for isLost, expectedEndCount := range map[bool]int{false: 2, true: 1} {
 		f := newFixture(t, newWebhookReceiver("pager", config.WebhookIncidents))

@@ -82,6 +82,11 @@ func (s *Service) Collector() prometheus.Collector { return s.notifier }
 // Drain stops delivery, and calls done once the replies to the requests in flight are committed.
 func (s *Service) Drain(done func()) { s.loop.Post(func() { s.notifier.Drain(done) }) }
 
+// PrepareRemoval is notify.Notifier.PrepareRemoval for any goroutine.
+func (s *Service) PrepareRemoval(name string, done func()) {
+	s.loop.Post(func() { s.notifier.PrepareRemoval(name, done) })
+}
+
 // EndLostPages is notify.Notifier.EndLostPages for any goroutine.
 func (s *Service) EndLostPages(done func(error)) {
 	s.loop.Post(func() { s.notifier.EndLostPages(done) })

@@ -1,6 +1,7 @@
 package node
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -127,7 +128,35 @@ func TestHistoryOfAStoppedNodeIsNotLost(t *testing.T) {
 	require.Equal(t, []api.SourceFault{{Version: 201, Kind: api.FaultConflictingDuplicate}}, c.getClusterStatus("n2", testCluster).SourceFaults)
 }
 
-func TestOpenBugReplacementOfAllDisksLosesHistory(t *testing.T) {
+func TestReplacementOfEachDiskOnceAllAreReadyKeepsTheHistory(t *testing.T) {
+	c := startCellWithHistory(t)
+	isAnyAtRisk := func() bool {
+		return slices.ContainsFunc(c.names, func(name string) bool { return c.nodes[name].IsHistoryAtRisk() })
+	}
+	c.replaceDiskWithoutFetch("n3")
+	require.False(t, isAnyAtRisk(), "a majority has the history")
+	c.replaceDiskWithoutFetch("n2")
+	c.RunFor(time.Minute)
+	require.True(t, c.nodes["n2"].IsHistoryAtRisk() && c.nodes["n3"].IsHistoryAtRisk())
+	require.False(t, c.nodes["n1"].IsHistoryAtRisk())
+
+	c.isFetchBlocked = false
+	c.waitUntil("the history is safe", func() bool { return !isAnyAtRisk() })
+	c.machines["n1"].ReplaceDisk(simulated.DiskImage{})
+	c.startNodes("n1")
+	c.requireEqualEvaluation()
+}
+
+func TestNodesAreReadyWhileNoneHasTheHistory(t *testing.T) {
+	c := startCellWithHistory(t)
+	c.replaceAllDisksWithoutFetch()
+	c.RunFor(3 * time.Second)
+	for _, name := range c.names {
+		require.False(t, c.nodes[name].IsHistoryAtRisk())
+	}
+}
+
+func TestOpenBugLostHistoryBlocksBackups(t *testing.T) {
 	c := startCellWithHistory(t)
 	c.replaceAllDisksWithoutFetch()
 	c.RunFor(3 * time.Second)

@@ -174,6 +174,21 @@ func (n *Node) getCaughtUpPhase() api.Phase {
 	return api.PhaseServing
 }
 
+// IsHistoryAtRisk reports whether the node lacks history of which a minority of the voters has the last copies. Whatever replaces
+// the next disk as soon as the nodes are ready must then wait. Without a serving node to fetch from, waiting gains nothing.
+func (n *Node) IsHistoryAtRisk() bool {
+	health, voterCount, servingCount := n.GetHealth(), 0, 0
+	for _, member := range health.Members {
+		if member.Voter {
+			voterCount++
+		}
+		if member.Voter && member.Phase == api.PhaseServing && !member.CutOff {
+			servingCount++
+		}
+	}
+	return health.Phase == api.PhaseRepairing && servingCount > 0 && 2*servingCount <= voterCount
+}
+
 // CheckHistory returns ErrUnavailable unless the node has all retained verdicts, alerts and digests. An operation
 // that copies them calls it first, so that it fails before its reply has begun.
 func (n *Node) CheckHistory() error {

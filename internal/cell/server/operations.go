@@ -6,6 +6,7 @@ import (
 	"net/http"
 
 	"github.com/to-harbor/plimsoll/api"
+	"github.com/to-harbor/plimsoll/internal/cell/node"
 	"github.com/to-harbor/plimsoll/internal/config"
 	"github.com/to-harbor/plimsoll/internal/engine/offline/export"
 	"github.com/to-harbor/plimsoll/internal/engine/offline/intervals"
@@ -42,6 +43,11 @@ func (s *Server) putMember(w http.ResponseWriter, r *http.Request) error {
 
 func (s *Server) deleteMember(w http.ResponseWriter, r *http.Request) error {
 	return writeEmptyReply(w, changeMembership(r, func(expectedVersion uint64) error {
+		if prepare := s.options.PrepareRemoval; prepare != nil {
+			if err := node.WaitForCallback(r.Context(), func(done func(error)) { prepare(r.PathValue("name"), func() { done(nil) }) }); err != nil {
+				return err
+			}
+		}
 		return s.node.RemoveMember(r.Context(), r.PathValue("name"), expectedVersion)
 	}))
 }

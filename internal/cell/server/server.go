@@ -50,6 +50,7 @@ type Node interface {
 	Status() api.Status
 	GetClusterStatus(name string) api.Status
 	Ready() bool
+	IsHistoryAtRisk() bool
 	IsControlLeader() bool
 	WaitForControlLeadership(ctx context.Context) error
 	ControlProofAge() time.Duration
@@ -85,6 +86,8 @@ type Options struct {
 	Archive Archive
 	// ConfirmActions, unless it is nil, must succeed between the commit of actions and their acknowledgement.
 	ConfirmActions func(context.Context) error
+	// PrepareRemoval, unless it is nil, calls done once the member name has finished its notifications.
+	PrepareRemoval func(name string, done func())
 	// IsContended, unless it is nil, reports whether other processes compete for the node's cores.
 	IsContended func() bool
 	// Registry gets the server's metrics and is served at /metrics.

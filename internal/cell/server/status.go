@@ -23,6 +23,9 @@ func (s *Server) getReadiness(w http.ResponseWriter, _ *http.Request) error {
 	if !s.node.Ready() {
 		return newHTTPError(http.StatusServiceUnavailable, "the node is catching up or has no quorum")
 	}
+	if s.node.IsHistoryAtRisk() {
+		return newHTTPError(http.StatusServiceUnavailable, "the node is still fetching older history, which only a minority of the members has")
+	}
 	s.options.Ownership.RecordStart()
 	return writeJSON(w, probeReply{"ok", s.options.Ownership.GetInstanceDigests()})
 }
