@@ -5,6 +5,7 @@ import (
 	"net/netip"
 	"slices"
 	"strings"
+	"time"
 
 	corev1 "k8s.io/api/core/v1"
 	metav1 "k8s.io/apimachinery/pkg/apis/meta/v1"
@@ -23,6 +24,8 @@ const (
 	primaryInterface = "eth0"
 	// networkStatusAnnotation is where Multus lists a pod's attachments.
 	networkStatusAnnotation = "k8s.v1.cni.cncf.io/network-status"
+	// firstStatusTolerance exceeds the difference between the times that the kubelet writes into a pod's first status.
+	firstStatusTolerance = 5 * time.Second
 )
 
 // networkStatus is one attachment in networkStatusAnnotation.
@@ -57,6 +60,28 @@ func holdsAddresses(pod *corev1.Pod) bool {
 	return pod.Spec.NodeName != "" && !pod.Spec.HostNetwork && !isFinished(pod) && pod.DeletionTimestamp == nil
 }
 
+// hasLostSandbox reports whether pod has had a sandbox and has none now, as after its node's reboot. Multus leaves its annotation
+// until the next one. That of a first sandbox precedes the kubelet's report, and is not stale.
+func hasLostSandbox(c *Context, pod *corev1.Pod) bool {
+	index := slices.IndexFunc(pod.Status.Conditions, func(condition corev1.PodCondition) bool {
+		return condition.Type == corev1.PodReadyToStartContainers && condition.Status == corev1.ConditionFalse
+	})
+	if index < 0 || !c.Options.FeatureVersion.Has(feature.SandboxAddresses) {
+		return false
+	}
+	hasEnded := func(status corev1.ContainerStatus) bool {
+		return status.State.Terminated != nil || status.LastTerminationState.Terminated != nil
+	}
+	return pod.Status.Phase == corev1.PodRunning || slices.ContainsFunc(pod.Status.InitContainerStatuses, hasEnded) ||
+		slices.ContainsFunc(pod.Status.ContainerStatuses, hasEnded) ||
+		pod.Status.StartTime != nil && pod.Status.Conditions[index].LastTransitionTime.After(pod.Status.StartTime.Add(firstStatusTolerance))
+}
+
+// isNetworkAddress reports whether address can identify a pod on a network. A virtual kubelet reports a placeholder for a pod that is on none.
+func isNetworkAddress(address netip.Addr) bool {
+	return !address.IsLoopback() && !address.IsLinkLocalUnicast() && !address.IsUnspecified()
+}
+
 // splitPodSubject returns the namespace and name of the pod of c. A publication of these strings takes no further memory.
 func splitPodSubject(c *Context) (namespace, name string) {
 	namespace, name, _ = strings.Cut(c.Subject, "/")
@@ -64,12 +89,13 @@ func splitPodSubject(c *Context) (namespace, name string) {
 }
 
 // listPodAddresses returns the addresses that pod holds on the pod network.
-func listPodAddresses(pod *corev1.Pod) (addresses []netip.Addr) {
-	if !holdsAddresses(pod) {
+func listPodAddresses(c *Context, pod *corev1.Pod) (addresses []netip.Addr) {
+	if !holdsAddresses(pod) || hasLostSandbox(c, pod) {
 		return nil
 	}
 	for _, listed := range append([]corev1.PodIP{{IP: pod.Status.PodIP}}, pod.Status.PodIPs...) {
-		if address, isValid := parseAddress(listed.IP); isValid && !slices.Contains(addresses, address) {
+		address, isValid := parseAddress(listed.IP)
+		if isValid && !slices.Contains(addresses, address) && (isNetworkAddress(address) || !c.Options.FeatureVersion.Has(feature.SandboxAddresses)) {
 			addresses = append(addresses, address)
 		}
 	}
@@ -88,7 +114,7 @@ func findPrimaryNetwork(c *Context, pod *corev1.Pod) string {
 
 func adaptAddresses(c *Context, pod *corev1.Pod) {
 	counters := sets.New[string]()
-	for _, address := range listPodAddresses(pod) {
+	for _, address := range listPodAddresses(c, pod) {
 		counters.Insert(ShortenName(findPrimaryNetwork(c, pod) + "/" + address.String()))
 	}
 	emitHolds(c, pod, "addresses", action.FamilyAddress, counters)
@@ -97,7 +123,7 @@ func adaptAddresses(c *Context, pod *corev1.Pod) {
 func adaptAttachments(c *Context, pod *corev1.Pod) {
 	releaseAttachments(c, pod)
 	annotation := pod.Annotations[networkStatusAnnotation]
-	if !holdsAddresses(pod) {
+	if !holdsAddresses(pod) || hasLostSandbox(c, pod) {
 		return
 	}
 	const gapReason = "secondary addresses and SR-IOV functions are not checked where the Multus annotation " + networkStatusAnnotation + " cannot be parsed"
@@ -134,7 +160,7 @@ func adaptAttachments(c *Context, pod *corev1.Pod) {
 			switch address, isValid := parseAddress(text); {
 			case !isValid:
 				c.AddObjectGap(gapReason)
-			case !address.IsLinkLocalUnicast() && !address.IsLoopback():
+			case isNetworkAddress(address) || address.IsUnspecified() && !c.Options.FeatureVersion.Has(feature.SandboxAddresses):
 				addresses.Insert(ShortenName(network + "/" + address.String()))
 			}
 		}

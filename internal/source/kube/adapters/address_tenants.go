@@ -58,7 +58,7 @@ var addressTenantHandlers = []Handler{
 }
 
 func publishAddressTenant(c *Context, pod *corev1.Pod) {
-	addresses := listPodAddresses(pod)
+	addresses := listPodAddresses(c, pod)
 	if len(addresses) == 0 || !isOnCurrentNode(c, pod) {
 		return
 	}

@@ -44,11 +44,11 @@ func releaseAttachments(c *Context, pod *corev1.Pod) {
 		return
 	}
 	isCleared := (annotation == "" || annotation == "[]") && isNetworkStatusReported(pod)
-	hasLostSandbox := !holdsAddresses(pod) || !isOnCurrentNode(c, pod)
-	if hasLostSandbox {
+	hasLeftNode := !holdsAddresses(pod) || !isOnCurrentNode(c, pod)
+	if hasLeftNode {
 		emitRelease(c, pod, guidPurpose)
 	}
-	if isCleared || hasLostSandbox {
+	if isCleared || hasLeftNode || hasLostSandbox(c, pod) {
 		emitRelease(c, pod, secondaryAddressPurpose)
 		emitRelease(c, pod, virtualFunctionPurpose)
 	}

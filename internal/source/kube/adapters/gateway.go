@@ -86,7 +86,7 @@ func init() {
 // onRoute returns the handler of a kind of route, which listeners with one of protocols admit by default.
 func onRoute(kind string, protocols ...string) Handler {
 	return OnCustomResource(commit.NewCustomKind(gatewayGroup, strings.ToLower(kind)+"s"), func(c *Context, route *gatewayRoute) {
-		publisher, paths := newRoutePublisher(c, route.Namespace, kind+" "+route.Name), route.listPaths()
+		publisher, paths := newRoutePublisher(c, route.Namespace, kind+" "+route.Name), route.listPaths(c)
 		if publisher.tenant == "" {
 			return
 		}
@@ -163,7 +163,7 @@ func (l *gatewayListener) intersectHostnames(hostnames []string) (common []strin
 }
 
 // listPaths ignores the HTTP method, headers and query of a match, because those give it precedence over one without them.
-func (r *gatewayRoute) listPaths() (paths []pathMatch) {
+func (r *gatewayRoute) listPaths(c *Context) (paths []pathMatch) {
 	if len(r.Spec.Rules) == 0 {
 		return []pathMatch{{}}
 	}
@@ -172,7 +172,11 @@ func (r *gatewayRoute) listPaths() (paths []pathMatch) {
 			paths = append(paths, pathMatch{})
 		}
 		for _, match := range rule.Matches {
-			paths = append(paths, match.convertPath())
+			if _, isGRPC := match.Method.(map[string]any); !isGRPC && match.Path.Type == "RegularExpression" {
+				paths = append(paths, listPatternMatches(c, match.Path.Value)...)
+			} else {
+				paths = append(paths, match.convertPath())
+			}
 		}
 	}
 	return paths
@@ -191,12 +195,8 @@ func (m *gatewayMatch) convertPath() pathMatch {
 			return newPathMatch(service+"/"+method, exactPath)
 		}
 	}
-	switch m.Path.Type {
-	case "Exact":
+	if m.Path.Type == "Exact" {
 		return newPathMatch(m.Path.Value, exactPath)
-	case "RegularExpression":
-		return newPatternMatch(m.Path.Value)
-	default:
-		return newPathMatch(m.Path.Value, pathPrefix)
 	}
+	return newPathMatch(m.Path.Value, pathPrefix)
 }

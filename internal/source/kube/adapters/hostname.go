@@ -7,10 +7,11 @@ import (
 	"strings"
 
 	"github.com/to-harbor/plimsoll/action"
+	"github.com/to-harbor/plimsoll/internal/base/feature"
 )
 
 // This file finds the requests that the routes of two tenants both match. Each match is one key, which looks up only the keys that
-// contain it: its parent paths, under its own hostname and under the wildcards for that. No function compares pairs of routes.
+// contain it: its parent paths, under its own hostname and under the wildcards for that. Only path_pattern.go compares pairs.
 
 const (
 	// maxPathDepth bounds the parent paths of a match. A longer path counts as the prefix of this many segments.
@@ -41,6 +42,10 @@ const (
 	exactPath
 	// pathDescendant stands for any match below its path. No route has it.
 	pathDescendant
+	// unmatchedPaths are those that no rule of the hostname matches, which a default backend gets. Its path is empty.
+	unmatchedPaths
+	// dottedPrefix is a pathPrefix with anyCharacter.
+	dottedPrefix
 )
 
 // routeMatch is the requests for one hostname and pathMatch. An empty hostname is the default for those that no route names.
@@ -71,6 +76,12 @@ func (m routeMatch) formatKey() string {
 	return fmt.Sprintf("%q%q%q%d%s", m.scope.name, m.scope.listener, m.hostname, m.matchType, m.path)
 }
 
+func formatHostnameKey(scope routeScope, hostname string) string {
+	return routeMatch{scope: scope, hostname: hostname}.formatKey()
+}
+
+func (m routeMatch) formatCounter() string { return m.scope.name + "/" + cmp.Or(m.hostname, "*") }
+
 func isWildcard(hostname string) bool { return strings.HasPrefix(hostname, "*.") }
 
 // newPathMatch ignores empty segments, as a prefix does its final slash.
@@ -84,41 +95,6 @@ func newPathMatch(path string, matchType pathMatchType) (match pathMatch) {
 	}
 	match.matchType = matchType
 	return match
-}
-
-// newPatternMatch returns a prefix of all that path matches, if it may be a regular expression or a glob.
-func newPatternMatch(path string) pathMatch {
-	path = strings.TrimPrefix(path, "^")
-	end := strings.IndexAny(path, `\.+*?()|[]{}^$`)
-	switch {
-	case end < 0:
-		return newPathMatch(path, pathPrefix)
-	case hasTopLevelAlternative(path):
-		return pathMatch{}
-	case strings.HasPrefix(path[end:], "(/|$)"): // the usual way to end a segment
-		return newPathMatch(path[:end], pathPrefix)
-	default:
-		return newPathMatch(path[:strings.LastIndex(path[:end], "/")+1], pathPrefix)
-	}
-}
-
-// hasTopLevelAlternative reports whether pattern may have a "|" outside parentheses.
-func hasTopLevelAlternative(pattern string) bool {
-	if strings.ContainsAny(pattern, `\[`) {
-		return strings.Contains(strings.ReplaceAll(pattern, "(/|$)", ""), "|")
-	}
-	var depth int
-	for _, r := range pattern {
-		switch {
-		case r == '(':
-			depth++
-		case r == ')':
-			depth--
-		case r == '|' && depth <= 0:
-			return true
-		}
-	}
-	return false
 }
 
 // listParents returns the paths that contain that of m, without it.
@@ -165,11 +141,11 @@ func (p *routePublisher) publishMatches(c *Context, scope routeScope, hostname s
 			continue
 		}
 		publish(path)
-		if !isWildcard(hostname) {
+		if !isWildcard(hostname) || path.matchType == unmatchedPaths || path.matchType == dottedPrefix {
 			continue
 		}
 		// A more specific hostname also takes the wildcard's longer paths.
-		claimedWildcards.Publish(c, routeMatch{scope: scope, hostname: hostname}.formatKey(), struct{}{})
+		claimedWildcards.Publish(c, formatHostnameKey(scope, hostname), struct{}{})
 		publish(pathMatch{path.path, pathDescendant})
 		for _, parent := range path.listParents() {
 			publish(pathMatch{parent, pathDescendant})
@@ -182,22 +158,35 @@ func adaptRouteMatch(c *Context, key string, claims []routeClaim) {
 	for index, claim := range claims {
 		claimants[index] = claim.claimant
 	}
-	for _, first := range listFirstClaimants(claimants, 2) {
+	firstClaimants := listFirstClaimants(claimants, 2)
+	for _, first := range firstClaimants {
 		routeClaimants.Publish(c, key, first)
 	}
 	if match.matchType == pathDescendant {
 		return
 	}
-	for _, overlapping := range listOverlappingMatches(c, match) {
-		claimants = append(claimants, routeClaimants.List(c, overlapping.formatKey())...)
+	if match.matchType != unmatchedPaths {
+		wildcards := slices.DeleteFunc(listWildcards(match.hostname, match.scope.hasDeepWildcards), func(wildcard string) bool {
+			return !claimedWildcards.Has(c, formatHostnameKey(match.scope, wildcard))
+		})
+		if c.Options.FeatureVersion.Has(feature.DottedPaths) {
+			publishComparedMatch(c, match, firstClaimants, wildcards)
+		}
+		if match.matchType == dottedPrefix {
+			return
+		}
+		for _, overlapping := range listOverlappingMatches(match, wildcards) {
+			claimants = append(claimants, routeClaimants.List(c, overlapping.formatKey())...)
+		}
 	}
 	if claimants = listFirstClaimants(claimants, len(claimants)); len(claimants) > 1 {
-		emitClaims(c, action.FamilyRoute, match.scope.name+"/"+cmp.Or(match.hostname, "*"), claimants...)
+		emitClaims(c, action.FamilyRoute, match.formatCounter(), claimants...)
 	}
 }
 
-// listOverlappingMatches returns the matches that share a request with match and are less specific.
-func listOverlappingMatches(c *Context, match routeMatch) (matches []routeMatch) {
+// listOverlappingMatches returns the matches that share a request with match and are less specific. wildcards are the
+// claimed ones for its hostname.
+func listOverlappingMatches(match routeMatch, wildcards []string) (matches []routeMatch) {
 	var enclosing []pathMatch
 	for _, parent := range match.listParents() {
 		enclosing = append(enclosing, pathMatch{parent, pathPrefix})
@@ -210,11 +199,9 @@ func listOverlappingMatches(c *Context, match routeMatch) (matches []routeMatch)
 	for _, path := range ownPaths {
 		matches = append(matches, routeMatch{match.scope, match.hostname, path})
 	}
-	for _, wildcard := range listWildcards(match.hostname, match.scope.hasDeepWildcards) {
-		if claimedWildcards.Has(c, routeMatch{scope: match.scope, hostname: wildcard}.formatKey()) {
-			for _, path := range wildcardPaths {
-				matches = append(matches, routeMatch{match.scope, wildcard, path})
-			}
+	for _, wildcard := range wildcards {
+		for _, path := range wildcardPaths {
+			matches = append(matches, routeMatch{match.scope, wildcard, path})
 		}
 	}
 	return matches

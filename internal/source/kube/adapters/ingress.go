@@ -1,92 +1,98 @@
 package adapters
 
 import (
-	"cmp"
+	"strings"
 
 	networkingv1 "k8s.io/api/networking/v1"
 	"k8s.io/utils/ptr"
 
+	"github.com/to-harbor/plimsoll/internal/base/feature"
 	"github.com/to-harbor/plimsoll/internal/source/kube/commit"
 )
 
-const (
-	ingressClassAnnotation = "kubernetes.io/ingress.class"
-	// awsController gives each Ingress its own load balancer, unless awsGroupAnnotation joins several.
-	awsController      = "ingress.k8s.aws/alb"
-	awsGroupAnnotation = "alb.ingress.kubernetes.io/group.name"
+var (
+	// textControllers are parts of the names of controllers that read a path as a regular expression only if an annotation
+	// with one of patternAnnotations says so.
+	textControllers    = []string{"nginx", "traefik", "alb"}
+	patternAnnotations = []string{"use-regex", "use-regex-path-match", "path-regex", "rewrite-target", "router.pathmatcher"}
+	// patternHostnames has "CLASS/HOSTNAME" for each rule of an Ingress with such an annotation. ingress-nginx applies it to all
+	// paths of that hostname.
+	patternHostnames = NewIndex[struct{}]("hostnames with regular expressions")
 )
-
-type ingressClass struct {
-	name, controller string
-	hasParameters    bool
-}
-
-// ingressClasses has each IngressClass under its name, and the default ones under the empty key too.
-var ingressClasses = NewIndex[ingressClass]("ingress classes")
 
 func init() {
 	register(newCaptureAdapter("the hostnames of Ingresses", OnObject(commit.IngressClasses, publishIngressClass), OnObject(commit.Ingresses, adaptIngress)))
 }
 
-func publishIngressClass(c *Context, class *networkingv1.IngressClass) {
-	published := ingressClass{class.Name, class.Spec.Controller, class.Spec.Parameters != nil}
-	ingressClasses.Publish(c, class.Name, published)
-	if class.Annotations[networkingv1.AnnotationIsDefaultIngressClass] == "true" {
-		ingressClasses.Publish(c, "", published)
-	}
-}
-
-// findIngressScope returns the Ingresses with which ingress shares a proxy, or false if it has its own.
-func findIngressScope(c *Context, ingress *networkingv1.Ingress) (scope routeScope, isShared bool) {
-	name := cmp.Or(ptr.Deref(ingress.Spec.IngressClassName, ""), ingress.Annotations[ingressClassAnnotation])
-	class, _ := ingressClasses.Get(c, name)
-	name = cmp.Or(name, class.name, "(no class)")
-	switch group := ingress.Annotations[awsGroupAnnotation]; {
-	case name == "gce" || name == "gce-internal":
-		return scope, false
-	case cmp.Or(class.controller, name) != awsController && cmp.Or(class.controller, name) != "alb":
-		return routeScope{name: "ingress/" + name}, true
-	default:
-		if class.hasParameters {
-			c.AddExampleGap("traffic-capture does not read the IngressClassParams that can join Ingresses into a group; classes", name)
-		}
-		return routeScope{name: "ingress-group/" + group, hasDeepWildcards: true}, group != ""
-	}
-}
-
 func adaptIngress(c *Context, ingress *networkingv1.Ingress) {
 	publisher := newRoutePublisher(c, ingress.Namespace, "ingress "+ingress.Name)
+	if publisher.tenant == "" && !c.Options.FeatureVersion.Has(feature.IngressAddresses) {
+		return
+	}
+	class := findIngressClass(c, ingress)
+	addresses := publishIngressAddress(c, ingress, class)
+	publishPatternHostnames(c, ingress, class)
 	if publisher.tenant == "" {
 		return
 	}
-	scope, isShared := findIngressScope(c, ingress)
-	if !isShared {
-		return
-	}
-	// Each key has the name, which can come from an annotation.
-	if hasObjectLimits(c) {
-		scope.name = ShortenName(scope.name)
-	}
-	for _, rule := range ingress.Spec.Rules {
-		// The default backend serves a rule without paths.
-		paths := []pathMatch{{}}
-		if rule.HTTP != nil && len(rule.HTTP.Paths) > 0 {
-			paths = nil
-			for _, path := range rule.HTTP.Paths {
-				paths = append(paths, convertIngressPath(path))
+	hasDefaultBackend := ingress.Spec.DefaultBackend != nil && c.Options.FeatureVersion.Has(feature.DefaultBackends)
+	for _, scope := range listIngressScopes(c, ingress, class, addresses) {
+		// Each key has the name, which can come from an annotation.
+		if hasObjectLimits(c) {
+			scope.name = ShortenName(scope.name)
+		}
+		// Without rules, the default backend takes the requests that name no hostname of the class.
+		if hasDefaultBackend && len(ingress.Spec.Rules) == 0 {
+			publisher.publishMatches(c, scope, "", []pathMatch{{}})
+		}
+		for index := range ingress.Spec.Rules {
+			rule := &ingress.Spec.Rules[index]
+			publisher.publishMatches(c, scope, rule.Host, listIngressPaths(c, class, rule))
+			if hasDefaultBackend {
+				publisher.publishMatches(c, scope, rule.Host, []pathMatch{{matchType: unmatchedPaths}})
 			}
 		}
-		publisher.publishMatches(c, scope, rule.Host, paths)
 	}
 }
 
-func convertIngressPath(path networkingv1.HTTPIngressPath) pathMatch {
-	switch ptr.Deref(path.PathType, "") {
-	case networkingv1.PathTypeExact:
-		return newPathMatch(path.Path, exactPath)
-	case networkingv1.PathTypePrefix:
-		return newPathMatch(path.Path, pathPrefix)
-	default:
-		return newPatternMatch(path.Path)
+func publishPatternHostnames(c *Context, ingress *networkingv1.Ingress, class ingressClass) {
+	if !c.Options.FeatureVersion.Has(feature.DottedPaths) {
+		return
 	}
+	var hasPatterns bool
+	for key, value := range ingress.Annotations {
+		for _, name := range patternAnnotations {
+			hasPatterns = hasPatterns || strings.HasSuffix(key, "/"+name) && value != "false"
+		}
+	}
+	if !hasPatterns {
+		return
+	}
+	name := ShortenName(class.name)
+	for _, rule := range ingress.Spec.Rules {
+		patternHostnames.Publish(c, FormatKey(name, rule.Host), struct{}{})
+	}
+}
+
+func listIngressPaths(c *Context, class ingressClass, rule *networkingv1.IngressRule) (paths []pathMatch) {
+	// The default backend serves a rule without paths.
+	if rule.HTTP == nil || len(rule.HTTP.Paths) == 0 {
+		return []pathMatch{{}}
+	}
+	class.name, class.controller = ShortenName(class.name), ShortenName(class.controller)
+	for _, path := range rule.HTTP.Paths {
+		switch ptr.Deref(path.PathType, "") {
+		case networkingv1.PathTypeExact:
+			paths = append(paths, newPathMatch(path.Path, exactPath))
+		case networkingv1.PathTypePrefix:
+			paths = append(paths, newPathMatch(path.Path, pathPrefix))
+		default:
+			matches := listPatternMatches(c, path.Path)
+			if len(matches) > 1 && class.hasController(textControllers) && !patternHostnames.Has(c, FormatKey(class.name, rule.Host)) {
+				matches = matches[:1]
+			}
+			paths = append(paths, matches...)
+		}
+	}
+	return paths
 }

@@ -49,7 +49,7 @@ func init() {
 }
 
 func publishPodAddresses(c *Context, pod *corev1.Pod) {
-	for _, address := range listPodAddresses(pod) {
+	for _, address := range listPodAddresses(c, pod) {
 		if isOnCurrentNode(c, pod) {
 			namespace, name := splitPodSubject(c)
 			addressOwners.Publish(c, address.String(), addressOwner{namespace: namespace, name: name, isInVPC: findVPC(c, pod, ovnProvider) != ""})
