@@ -76,6 +76,7 @@ Each top-level file records one design decision: the problem, every attempt with
 - [Minimizing a recording, and filters that cannot hide what is unchecked](release-gate.md)
 - [Shortening the pause of a move](move-pause.md)
 - [Nested volumes](nested-volumes.md)
+- [The names of one storage](storage-names.md)
 - [Network policies as ordered tiers](network-policy-tiers.md)
 - [Policy oracles](policy-oracles.md)
 - [The ledger outside the Go heap](off-heap-ledger.md)

@@ -74,10 +74,9 @@ func (c *comparison) evaluateErasures() {
 		former, present := c.before.named.holders[id], c.after.named.holders[id]
 		for key, isExclusive := range present.isExclusive {
 			wasExclusive, wasCharged := former.isExclusive[key]
-			_, wasUser := c.before.named.volumeUsers[key.name][present.tenant]
 			isNew := !wasCharged || isExclusive && !wasExclusive || former.tenant != present.tenant
 			if body.Existing {
-				isNew = !wasCharged && !wasUser
+				isNew = c.isFirstVolumeUse(former, present, key)
 			}
 			isUncertain = isUncertain || key.family == action.FamilyVolume && present.tenant != "" && isNew && len(assumed.listVolumeConflicts(key.name)) > 0
 		}

@@ -43,8 +43,9 @@ var extendedSources = map[string]source{
 		kinds:    append([]action.Kind{action.KindBind, action.KindUnbind}, counterKinds...),
 		families: []action.Family{action.FamilyQuota, action.FamilyDevice, action.FamilyAddress},
 	},
-	"holds":   {kinds: holdKinds, families: []action.Family{action.FamilyHostPort, action.FamilyAddress, action.FamilyVirtualFunction, action.FamilyDeviceID, action.FamilyFabric, action.FamilyRoute, action.FamilyStranded}},
-	"volumes": {kinds: holdKinds, families: []action.Family{action.FamilyVolume}},
+	"holds":         {kinds: holdKinds, families: []action.Family{action.FamilyHostPort, action.FamilyAddress, action.FamilyVirtualFunction, action.FamilyDeviceID, action.FamilyFabric, action.FamilyRoute, action.FamilyStranded}},
+	"volumes":       {kinds: holdKinds, families: []action.Family{action.FamilyVolume}},
+	"local volumes": {kinds: holdKinds, families: []action.Family{action.FamilyVolume}, hasLocalVolumes: true},
 	"role bindings": {families: action.Families, kinds: []action.Kind{
 		action.KindPutRoleBinding, action.KindPutNamespace, action.KindPutRoleBinding, action.KindDeleteRoleBinding,
 		action.KindDeleteNamespace, action.KindPutPolicy, action.KindPutCoverage, action.KindTransaction, action.KindSnapshot,
@@ -96,6 +97,9 @@ func (s *source) drawCharges(t *rapid.T) *action.PutCharges {
 		charge := action.Charge{Family: rapid.SampledFrom(s.families).Draw(t, "family"), Counter: namedCounter.Draw(t, "counter")}
 		if charge.Family.HasHolds() {
 			if charge.Family == action.FamilyVolume {
+				if s.hasLocalVolumes {
+					charge.Counter = rapid.SampledFrom([]string{"local/*", "local/node0", "local/node1"}).Draw(t, "node")
+				}
 				charge.Counter += rapid.SampledFrom([]string{"", "", "/", "/a", "/ab", "/a/b"}).Draw(t, "path")
 			}
 			charge.Shared = rapid.Bool().Draw(t, "shared")

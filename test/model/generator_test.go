@@ -172,8 +172,10 @@ type source struct {
 	cluster string
 	kinds   []action.Kind
 	// families is nil unless the bodies have the optional fields.
-	families    []action.Family
-	lastVersion int64
+	families []action.Family
+	// hasLocalVolumes puts the volumes on nodes.
+	hasLocalVolumes bool
+	lastVersion     int64
 	// objects holds every body so far that a snapshot may list.
 	objects []action.Body
 }

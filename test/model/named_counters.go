@@ -327,11 +327,9 @@ func (c *comparison) evaluateNamedCounters() {
 		before, after := c.before.named.holders[id], c.after.named.holders[id]
 		if body.Existing {
 			for key := range after.isExclusive {
-				_, wasCharged := before.isExclusive[key]
-				_, wasUser := c.before.named.volumeUsers[key.name][after.tenant]
 				condition, _ := c.findCounterCondition(key)
-				c.addIfCaused(key.family == action.FamilyVolume && after.tenant != "" && !wasCharged && !wasUser, condition)
-				c.addNestedConflicts(after.tenant != "" && !wasCharged && !wasUser, key)
+				c.addIfCaused(c.isFirstVolumeUse(before, after, key), condition)
+				c.addNestedConflicts(c.isFirstVolumeUse(before, after, key), key)
 			}
 			continue
 		}

@@ -146,8 +146,9 @@ func (s *Set) addHold(target handle, tenant string, hold *action.Charge) {
 	switch {
 	case hold.Family == action.FamilyVolume && tenant != "":
 		held.ownedCount++
-		if s.addVolumeUser(target, tenant, hold) {
-			store.Put(&s.addedVolumeUsers, records.JoinKey(hold.Counter, tenant), true)
+		if first := s.addVolumeUser(target, tenant, hold); first != 0 {
+			key := records.JoinKey(hold.Counter, tenant)
+			store.Put(&s.addedVolumeUsers, key, s.addedVolumeUsers[key]|first)
 		}
 	case hold.Family != action.FamilyVolume && !hold.Shared:
 		held.exclusiveCount++

@@ -64,8 +64,8 @@ type Set struct {
 	counterChanges []counterChange
 	accountChanges []accountChange
 	conversions    []conversion
-	// addedVolumeUsers has the keys that volumeUsers lacked before it.
-	addedVolumeUsers map[string]bool
+	// addedVolumeUsers has the keys that volumeUsers lacked before it, or lacked as writers.
+	addedVolumeUsers map[string]firstUse
 	// listedRules has the rules of the families that a snapshot lists.
 	listedRules map[api.Rule]bool
 	// omittedSources has the Snapshot.OmittedSources of a snapshot.

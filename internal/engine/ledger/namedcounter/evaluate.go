@@ -169,7 +169,7 @@ func (s *Set) removeIdleRecords() {
 		touched.changeIndex = 0
 		if touched.definition == 0 && touched.children.Len()+touched.accounts.Len()+touched.holders.Len()+touched.users.Len() == 0 {
 			if touched.getFamily() == action.FamilyVolume {
-				s.volumeTree.sorted.Delete(change.counter)
+				s.removeVolume(change.counter)
 			}
 			s.counters.Remove(change.counter)
 			delete(s.tenantIndexes, change.counter)

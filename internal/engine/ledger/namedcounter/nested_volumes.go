@@ -17,8 +17,8 @@ import (
 // volumeTree has the volumes in the order of their names, in which those below one volume are adjacent. It takes about 8 bytes
 // for each, which the overhead in the size of their counters covers.
 type volumeTree struct {
-	// sorted is nil until the first volume.
-	sorted *btree.BTreeG[handle]
+	// sorted is nil until the first volume. local has those on single nodes again, in the order of their paths.
+	sorted, local *btree.BTreeG[handle]
 	// pivot is the name for which the zero handle stands in a search.
 	pivot string
 }
@@ -39,8 +39,19 @@ func iterateOuterNames(name string) iter.Seq[string] {
 func (s *Set) addVolume(target handle) {
 	if s.volumeTree.sorted == nil {
 		s.volumeTree.sorted = btree.NewG(volumeTreeDegree, func(a, b handle) bool { return s.getVolumeName(a) < s.getVolumeName(b) })
+		s.volumeTree.local = btree.NewG(volumeTreeDegree, s.compareLocalVolumes)
 	}
 	s.volumeTree.sorted.ReplaceOrInsert(target)
+	if isOnSingleNode(s.getName(target)) {
+		s.volumeTree.local.ReplaceOrInsert(target)
+	}
+}
+
+func (s *Set) removeVolume(target handle) {
+	s.volumeTree.sorted.Delete(target)
+	if isOnSingleNode(s.getName(target)) {
+		s.volumeTree.local.Delete(target)
+	}
 }
 
 func (s *Set) getVolumeName(target handle) string {
@@ -50,19 +61,48 @@ func (s *Set) getVolumeName(target handle) string {
 	return s.getName(target)
 }
 
-// iterateInnerVolumes yields the volumes below outer, in the order of their names. The loop body must not call it, nor add or
+// visitContainedVolumes visits the volumes below the name outer, in the order of their names.
+func (s *Set) visitContainedVolumes(outer string, visit func(handle) bool) (isFinished bool) {
+	if !s.context.Settings.Has(feature.NestedVolumes) || s.volumeTree.sorted == nil {
+		return false
+	}
+	prefix := strings.TrimSuffix(outer, "/") + "/"
+	s.volumeTree.pivot, isFinished = prefix, true
+	s.volumeTree.sorted.AscendGreaterOrEqual(0, func(inner handle) bool {
+		name := s.getName(inner)
+		if !strings.HasPrefix(name, prefix) {
+			return false
+		}
+		isFinished = name == outer || visit(inner)
+		return isFinished
+	})
+	return isFinished
+}
+
+// iterateInnerVolumes yields the volumes that outer overlaps as the outer one. The loop body must not call it, nor add or
 // remove a volume.
 func (s *Set) iterateInnerVolumes(outer handle) iter.Seq[handle] {
 	return func(yield func(handle) bool) {
-		if !s.context.Settings.Has(feature.NestedVolumes) || s.volumeTree.sorted == nil {
-			return
+		if s.visitContainedVolumes(s.getName(outer), yield) {
+			s.visitInnerLocalVolumes(outer, yield)
 		}
-		prefix := strings.TrimSuffix(s.getName(outer), "/") + "/"
-		s.volumeTree.pivot = prefix
-		s.volumeTree.sorted.AscendGreaterOrEqual(0, func(inner handle) bool {
-			return strings.HasPrefix(s.getName(inner), prefix) && (inner == outer || yield(inner))
-		})
 	}
+}
+
+// appendVolume appends the volume name if it exists.
+func (s *Set) appendVolume(volumes []handle, name string) []handle {
+	if found := s.findCounter(action.FamilyVolume, name); found != 0 {
+		return append(volumes, found)
+	}
+	return volumes
+}
+
+// listOuterVolumes returns each volume for which iterateInnerVolumes yields inner.
+func (s *Set) listOuterVolumes(inner handle) (outers []handle) {
+	for name := range iterateOuterNames(s.getName(inner)) {
+		outers = s.appendVolume(outers, name)
+	}
+	return s.appendOuterLocalVolumes(outers, s.getName(inner))
 }
 
 // areInConflict reports whether a tenant holds one of two nested volumes, and their users differ and did not all only read.
@@ -82,7 +122,7 @@ func (s *Set) areInConflict(outer, inner handle) bool {
 	return false
 }
 
-// findInnerConflict returns the first volume by name that outer is in conflict with, or 0.
+// findInnerConflict returns the first inner volume that outer is in conflict with, or 0.
 func (s *Set) findInnerConflict(outer handle) handle {
 	if s.counters.Get(outer).users.Len() == 0 {
 		return 0
@@ -97,10 +137,11 @@ func (s *Set) findInnerConflict(outer handle) handle {
 
 // eraseInnerVolumes marks the volumes below an erased one as erased.
 func (s *Set) eraseInnerVolumes(outer handle, erasure rules.Erasure) {
-	for inner := range s.iterateInnerVolumes(outer) {
+	s.visitContainedVolumes(s.getName(outer), func(inner handle) bool {
 		s.touchCounter(inner)
 		s.eraseVolume(inner, erasure)
-	}
+		return true
+	})
 }
 
 // touchOuterVolumes has the action evaluate the volumes above those that it touched. A new holder of an inner volume counts
@@ -109,14 +150,13 @@ func (s *Set) touchOuterVolumes() {
 	if !s.context.Settings.Has(feature.NestedVolumes) {
 		return
 	}
-	// The range leaves out the outer volumes that are appended. Whatever contains them contains the inner one too.
+	// The range leaves out the outer volumes that are appended. Those have not changed.
 	for _, change := range s.counterChanges {
 		if s.counters.Get(change.counter).getFamily() != action.FamilyVolume {
 			continue
 		}
-		for name := range iterateOuterNames(s.getName(change.counter)) {
-			outer := s.findCounter(action.FamilyVolume, name)
-			if outer == 0 || s.counters.Get(outer).users.Len() == 0 {
+		for _, outer := range s.listOuterVolumes(change.counter) {
+			if s.counters.Get(outer).users.Len() == 0 {
 				continue
 			}
 			if touched := s.touchCounter(outer); touched.innerAddedBy == 0 && change.addedBy != 0 && s.areInConflict(outer, change.counter) {

@@ -4,6 +4,7 @@ import (
 	"cmp"
 
 	"github.com/to-harbor/plimsoll/action"
+	"github.com/to-harbor/plimsoll/internal/base/feature"
 	"github.com/to-harbor/plimsoll/internal/engine/ledger/records"
 	"github.com/to-harbor/plimsoll/internal/engine/rules"
 )
@@ -32,9 +33,16 @@ func (s *Set) getVolumeUser(record handle) volumeUser {
 	return user
 }
 
-// addVolumeUser records that tenant has hold, and reports whether it is the tenant's first since an erasure. A tenant that has
-// written stays a writer.
-func (s *Set) addVolumeUser(target handle, tenant string, hold *action.Charge) (isFirst bool) {
+// firstUse says what a tenant has done with a volume for the first time since an erasure.
+type firstUse uint8
+
+const (
+	firstHold firstUse = 1 << iota
+	firstWrite
+)
+
+// addVolumeUser records that tenant has hold. A tenant that has written stays a writer.
+func (s *Set) addVolumeUser(target handle, tenant string, hold *action.Charge) (first firstUse) {
 	record := s.volumeUsers.Find(records.JoinKey(s.getName(target), tenant))
 	before := volumeUser{volume: s.getName(target), tenant: tenant, isReserved: true}
 	if record != 0 {
@@ -46,13 +54,19 @@ func (s *Set) addVolumeUser(target handle, tenant string, hold *action.Charge) (
 		after.isWriter, after.writeErasure = !hold.Shared, rules.NotErased
 	}
 	if record != 0 && after == before {
-		return false
+		return 0
 	}
 	if record != 0 {
 		s.removeVolumeUser(target, record)
 	}
 	s.insertVolumeUser(target, after)
-	return record == 0 || before.erasure == rules.ProbablyErased
+	if record == 0 || before.erasure == rules.ProbablyErased {
+		first |= firstHold
+	}
+	if !hold.Shared && (!before.isWriter || before.writeErasure == rules.ProbablyErased) && s.context.Settings.Has(feature.StorageWriters) {
+		first |= firstWrite
+	}
+	return first
 }
 
 func (s *Set) insertVolumeUser(target handle, user volumeUser) {
@@ -68,11 +82,15 @@ func (s *Set) insertVolumeUser(target handle, user volumeUser) {
 }
 
 // markFirstVolumeHolds is markRaisedCharges for a holder that is marked as existing. It marks only a new hold on a volume
-// that the holder's tenant had not held before the action, because no earlier action can be blamed for that.
+// that the holder's tenant had not held before the action, and likewise a first write, because no earlier action can be blamed for those.
 func (s *Set) markFirstVolumeHolds(beforeRecord, afterRecord handle) {
 	before, after := s.readHolder(beforeRecord, &s.related), s.readHolder(afterRecord, &s.subject)
 	for _, charge := range after.charges {
-		if charge.Family == action.FamilyVolume && before.findCharge(&charge) == nil && s.addedVolumeUsers[records.JoinKey(charge.Counter, after.tenant)] {
+		if charge.Family != action.FamilyVolume {
+			continue
+		}
+		first, former := s.addedVolumeUsers[records.JoinKey(charge.Counter, after.tenant)], before.findCharge(&charge)
+		if first&firstHold != 0 && former == nil || first&firstWrite != 0 && !charge.Shared && (former == nil || former.Shared) {
 			change := s.touchCounter(s.findCounter(charge.Family, charge.Counter))
 			change.addedBy = cmp.Or(change.addedBy, afterRecord)
 		}

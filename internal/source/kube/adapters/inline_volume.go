@@ -1,10 +1,6 @@
 package adapters
 
 import (
-	"path"
-	"slices"
-	"strings"
-
 	corev1 "k8s.io/api/core/v1"
 
 	"github.com/to-harbor/plimsoll/action"
@@ -16,30 +12,21 @@ func init() {
 	register(Adapter{Name: "inline volumes", Gate: feature.InlineVolumes, Handlers: []Handler{OnObject(commit.Pods, adaptInlineVolumes)}})
 }
 
-// identifyInlineStorage is identifyStorage for network storage that a pod names itself. It returns "" for any other volume.
-func identifyInlineStorage(volume *corev1.Volume) (name string, isReadOnly bool) {
+// convertInlineVolume returns the source of network storage that a pod names itself. It is zero for any other volume.
+func convertInlineVolume(volume *corev1.Volume) corev1.PersistentVolumeSource {
 	source := corev1.PersistentVolumeSource{
 		NFS: volume.NFS, FC: volume.FC, AWSElasticBlockStore: volume.AWSElasticBlockStore, AzureDisk: volume.AzureDisk, VsphereVolume: volume.VsphereVolume,
 	}
 	if target := volume.ISCSI; target != nil {
-		source.ISCSI = &corev1.ISCSIPersistentVolumeSource{TargetPortal: target.TargetPortal, IQN: target.IQN, Lun: target.Lun, ReadOnly: target.ReadOnly}
+		source.ISCSI = &corev1.ISCSIPersistentVolumeSource{
+			TargetPortal: target.TargetPortal, Portals: target.Portals, IQN: target.IQN, Lun: target.Lun, ReadOnly: target.ReadOnly,
+		}
 	}
-	if source == (corev1.PersistentVolumeSource{}) {
-		return "", false
-	}
-	return identifyStorage(&corev1.PersistentVolume{Spec: corev1.PersistentVolumeSpec{PersistentVolumeSource: source}})
+	return source
 }
 
-func isInlineStorage(volume corev1.Volume) bool {
-	name, _ := identifyInlineStorage(&volume)
-	return name != ""
-}
-
-func joinSubPath(storage, subPath string) string {
-	if cleaned := path.Clean("/" + subPath); cleaned != "/" {
-		return strings.TrimSuffix(storage, "/") + cleaned
-	}
-	return storage
+func isInlineStorage(volume *corev1.Volume) bool {
+	return convertInlineVolume(volume) != corev1.PersistentVolumeSource{}
 }
 
 // adaptInlineVolumes holds the storage that pod mounts without a PersistentVolume.
@@ -48,27 +35,29 @@ func adaptInlineVolumes(c *Context, pod *corev1.Pod) {
 		return
 	}
 	holder := newPodHolder(pod, "inline-volumes")
-	// Only a tenant's first hold is a violation, and not each further pod.
+	// Only a tenant's first hold and first write are violations, and not each further pod.
 	holder.Existing = true
+	var mounts map[string][]corev1.VolumeMount
 	for index := range pod.Spec.Volumes {
 		volume := &pod.Spec.Volumes[index]
-		storage, isReadOnly := identifyInlineStorage(volume)
-		if storage == "" {
+		if !isInlineStorage(volume) {
 			continue
 		}
-		// The kubelet gives a container no access to a volume that it does not mount.
-		for _, container := range slices.Concat(pod.Spec.InitContainers, pod.Spec.Containers) {
-			for _, mount := range container.VolumeMounts {
-				switch {
-				case mount.Name != volume.Name:
-				case mount.SubPathExpr != "":
-					c.AddObjectGap("inline volumes that are mounted with subPathExpr are not checked")
-				default:
-					holder.Charges = append(holder.Charges, action.Charge{
-						Family: action.FamilyVolume, Counter: ShortenName(joinSubPath(storage, mount.SubPath)), Shared: isReadOnly || mount.ReadOnly,
-					})
-				}
+		if mounts == nil {
+			mounts = listMounts(c, pod)
+		}
+		stored, isReadOnly := findStorage(c, &corev1.PersistentVolume{Spec: corev1.PersistentVolumeSpec{PersistentVolumeSource: convertInlineVolume(volume)}})
+		// A CSI driver serves a cloud disk, and the kubelet does not pass it readOnly.
+		if checksStorageWriters(c) && (volume.AWSElasticBlockStore != nil || volume.AzureDisk != nil) {
+			isReadOnly = false
+		}
+		for _, mount := range mounts[volume.Name] {
+			if mount.SubPathExpr != "" {
+				c.AddObjectGap("inline volumes that are mounted with subPathExpr are not checked")
+				continue
 			}
+			c.ChargeWork((len(stored.names) - 1) * bodyUnits)
+			holder.Charges = append(holder.Charges, stored.listHolds(action.Charge{Shared: isReadOnly || mount.ReadOnly}, mount.SubPath)...)
 		}
 	}
 	emitPodHolder(c, holder, pod, podRecord{})

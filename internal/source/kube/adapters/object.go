@@ -12,6 +12,7 @@ import (
 	corev1 "k8s.io/api/core/v1"
 	discoveryv1 "k8s.io/api/discovery/v1"
 	metav1 "k8s.io/apimachinery/pkg/apis/meta/v1"
+	"k8s.io/apimachinery/pkg/util/sets"
 
 	"github.com/to-harbor/plimsoll/action"
 	"github.com/to-harbor/plimsoll/internal/source/kube/commit"
@@ -106,23 +107,32 @@ func trimPod(pod *corev1.Pod) *corev1.Pod {
 	})
 	trimmed.Spec.Tolerations, trimmed.Spec.TopologySpreadConstraints = nil, nil
 	trimmed.Spec.Volumes = slices.DeleteFunc(slices.Clone(pod.Spec.Volumes), func(volume corev1.Volume) bool {
-		return volume.HostPath == nil && volume.PersistentVolumeClaim == nil && !isInlineStorage(volume)
+		return volume.HostPath == nil && volume.PersistentVolumeClaim == nil && volume.Ephemeral == nil && !isInlineStorage(&volume)
 	})
-	keepsMounts := slices.ContainsFunc(trimmed.Spec.Volumes, isInlineStorage)
-	trimmed.Spec.InitContainers, trimmed.Spec.Containers = trimContainers(pod.Spec.InitContainers, keepsMounts), trimContainers(pod.Spec.Containers, keepsMounts)
+	storageVolumes := sets.New[string]()
+	for _, volume := range trimmed.Spec.Volumes {
+		if volume.HostPath == nil {
+			storageVolumes.Insert(volume.Name)
+		}
+	}
+	trimmed.Spec.InitContainers, trimmed.Spec.Containers = trimContainers(pod.Spec.InitContainers, storageVolumes), trimContainers(pod.Spec.Containers, storageVolumes)
 	trimmed.Status.InitContainerStatuses, trimmed.Status.ContainerStatuses = trimStatuses(pod.Status.InitContainerStatuses), trimStatuses(pod.Status.ContainerStatuses)
 	return &trimmed
 }
 
-func trimContainers(containers []corev1.Container, keepsMounts bool) (trimmed []corev1.Container) {
+func trimContainers(containers []corev1.Container, storageVolumes sets.Set[string]) (trimmed []corev1.Container) {
 	for _, container := range containers {
+		var mounts []corev1.VolumeMount
+		for _, mount := range container.VolumeMounts {
+			if storageVolumes.Has(mount.Name) {
+				mounts = append(mounts, mount)
+			}
+		}
 		trimmed = append(trimmed, corev1.Container{
+			VolumeMounts: mounts, VolumeDevices: container.VolumeDevices,
 			Name: container.Name, Resources: container.Resources, Ports: container.Ports,
 			RestartPolicy: container.RestartPolicy, SecurityContext: container.SecurityContext,
 		})
-		if keepsMounts {
-			trimmed[len(trimmed)-1].VolumeMounts = container.VolumeMounts
-		}
 	}
 	return trimmed
 }

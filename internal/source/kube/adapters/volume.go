@@ -2,21 +2,16 @@ package adapters
 
 import (
 	"fmt"
-	"path"
 	"slices"
 	"strings"
 
 	corev1 "k8s.io/api/core/v1"
-	metav1 "k8s.io/apimachinery/pkg/apis/meta/v1"
-	"k8s.io/apimachinery/pkg/util/sets"
 	"k8s.io/utils/ptr"
 
 	"github.com/to-harbor/plimsoll/action"
 	"github.com/to-harbor/plimsoll/api"
 	"github.com/to-harbor/plimsoll/internal/source/kube/commit"
 )
-
-const defaultISCSIPort = ":3260"
 
 func init() {
 	register(Adapter{Name: "persistent volumes", Rules: []api.Rule{api.RuleVolumeConflict}, Handlers: []Handler{OnObject(commit.PersistentVolumes, adaptVolume)}})
@@ -34,76 +29,49 @@ func adaptVolume(c *Context, volume *corev1.PersistentVolume) {
 			holder.Name = ShortenName(fmt.Sprintf("%s for claim %s", holder.Name, claim.UID))
 		}
 	}
-	storage, isReadOnly := identifyStorage(volume)
-	if storage == "" {
-		storage = "persistentvolume/" + volume.Name + "/" + string(volume.UID)
+	stored, isReadOnly := findStorage(c, volume)
+	if len(stored.names) == 0 {
+		stored.names = []string{"persistentvolume/" + volume.Name + "/" + string(volume.UID)}
 		c.AddObjectGap("two volumes with the same storage are not detected for some in-tree volume types")
 	}
-	holder.Charges = []action.Charge{{
-		Family:  action.FamilyVolume,
-		Counter: ShortenName(storage),
-		Shared:  isReadOnly || slices.Contains(volume.Spec.MountOptions, "ro") || slices.Equal(volume.Spec.AccessModes, []corev1.PersistentVolumeAccessMode{corev1.ReadOnlyMany}),
-		Erases:  policy == corev1.PersistentVolumeReclaimDelete,
-	}}
-	hold := holder.Charges[0]
-	holder.Charges[0].ErasureUncertain = statesUncertainErasures(c) && isStorageErasureUncertain(volume)
-	c.Emit(holder)
+	hasReadOnlyOption := hasReadOnlyMountOption(c, volume)
+	hold := action.Charge{
+		Shared: isReadOnly || hasReadOnlyOption || slices.Equal(volume.Spec.AccessModes, []corev1.PersistentVolumeAccessMode{corev1.ReadOnlyMany}),
+		Erases: policy == corev1.PersistentVolumeReclaimDelete,
+	}
 	if claim := volume.Spec.ClaimRef; claim != nil && claim.UID != "" {
-		claimedStorage.Publish(c, string(claim.UID), hold)
+		claimedStorage.Publish(c, string(claim.UID), boundStorage{
+			storage: storage{names: stored.names, nodePath: stored.nodePath}, isShared: hold.Shared, hasReadOnlyOption: hasReadOnlyOption,
+		})
 	}
-	emitRecyclingHolders(c, volume, hold)
+	hold.ErasureUncertain = statesUncertainErasures(c) && isStorageErasureUncertain(volume)
+	holder.Charges = stored.listHolds(hold, "")
+	c.Emit(holder)
+	emitRecyclingHolders(c, volume, stored, hold)
 }
 
-// identifyStorage returns a name that is equal for two volumes with the same data, or "" for a type that it does not know.
-func identifyStorage(volume *corev1.PersistentVolume) (name string, isReadOnly bool) {
-	switch source := &volume.Spec.PersistentVolumeSource; {
-	case source.CSI != nil:
-		return source.CSI.Driver + "/" + source.CSI.VolumeHandle, source.CSI.ReadOnly
-	case source.NFS != nil:
-		return "nfs/" + source.NFS.Server + path.Clean("/"+source.NFS.Path), source.NFS.ReadOnly
-	case source.ISCSI != nil:
-		return fmt.Sprintf("iscsi/%s/%s/%d", strings.TrimSuffix(source.ISCSI.TargetPortal, defaultISCSIPort), source.ISCSI.IQN, source.ISCSI.Lun), source.ISCSI.ReadOnly
-	case source.Local != nil:
-		return "local/" + describeNodes(volume) + path.Clean("/"+source.Local.Path), false
-	case source.HostPath != nil:
-		return "local/" + describeNodes(volume) + path.Clean("/"+source.HostPath.Path), false
-	case source.FC != nil:
-		targets := slices.Sorted(slices.Values(slices.Concat(source.FC.TargetWWNs, source.FC.WWIDs)))
-		return fmt.Sprintf("fc/%s/%d", strings.Join(targets, ","), ptr.Deref(source.FC.Lun, 0)), source.FC.ReadOnly
-	case source.AWSElasticBlockStore != nil:
-		// The CSI driver that serves this type has the last element of aws://ZONE/ID as its handle.
-		return "ebs.csi.aws.com/" + path.Base(source.AWSElasticBlockStore.VolumeID), source.AWSElasticBlockStore.ReadOnly
-	case source.GCEPersistentDisk != nil:
-		return "gce/" + describeNodes(volume) + "/" + source.GCEPersistentDisk.PDName, source.GCEPersistentDisk.ReadOnly
-	case source.AzureDisk != nil:
-		return "disk.csi.azure.com/" + source.AzureDisk.DataDiskURI, ptr.Deref(source.AzureDisk.ReadOnly, false)
-	case source.Cinder != nil:
-		return "cinder.csi.openstack.org/" + source.Cinder.VolumeID, source.Cinder.ReadOnly
-	case source.VsphereVolume != nil:
-		return "vsphere/" + source.VsphereVolume.VolumePath, false
-	default:
-		return "", false
+// hasReadOnlyMountOption reports whether the mount options of volume keep every pod from writing.
+func hasReadOnlyMountOption(c *Context, volume *corev1.PersistentVolume) bool {
+	options := volume.Spec.MountOptions
+	if !checksStorageWriters(c) {
+		return slices.Contains(options, "ro")
 	}
-}
-
-// describeNodes returns the values of the volume's node affinity, of a term that names nodes only those.
-func describeNodes(volume *corev1.PersistentVolume) string {
-	affinity := volume.Spec.NodeAffinity
-	if affinity == nil || affinity.Required == nil {
-		return "*"
+	if ptr.Deref(volume.Spec.VolumeMode, "") == corev1.PersistentVolumeBlock {
+		return false
 	}
-	namesNode := func(requirement corev1.NodeSelectorRequirement) bool {
-		return requirement.Operator == corev1.NodeSelectorOpIn && (requirement.Key == corev1.LabelHostname || requirement.Key == metav1.ObjectNameField)
+	// The kubelet's own plug-ins prefer the annotation, and sort the elements.
+	if source := volume.Spec.PersistentVolumeSource; source.NFS != nil || source.ISCSI != nil || source.FC != nil || source.Local != nil || source.HostPath != nil {
+		if annotated, isAnnotated := volume.Annotations[corev1.MountOptionAnnotation]; isAnnotated {
+			options = strings.Split(annotated, ",")
+		}
+		options = slices.Sorted(slices.Values(options))
 	}
-	values := sets.New[string]()
-	for _, term := range affinity.Required.NodeSelectorTerms {
-		requirements := slices.Concat(term.MatchExpressions, term.MatchFields)
-		hasNode := slices.ContainsFunc(requirements, namesNode)
-		for _, requirement := range requirements {
-			if !hasNode || namesNode(requirement) {
-				values.Insert(requirement.Values...)
-			}
+	// Of ro and rw, mount applies the last.
+	isReadOnly := false
+	for option := range strings.SplitSeq(strings.Join(options, ","), ",") {
+		if option = strings.TrimSpace(option); option == "ro" || option == "rw" {
+			isReadOnly = option == "ro"
 		}
 	}
-	return strings.Join(sets.List(values), ",")
+	return isReadOnly
 }

@@ -54,7 +54,7 @@ func isStorageErasureUncertain(volume *corev1.PersistentVolume) bool {
 // emitRecyclingHolders emits two holders without a tenant, for the namespace and the claim of a volume with the policy Recycle.
 // Removing either erases the storage: when the recycler clears claimRef, or a snapshot shows another binding. A commit that otherwise
 // changes claimRef or the policy has erased nothing, so it restates the former holder without Erases, and a later one removes it.
-func emitRecyclingHolders(c *Context, volume *corev1.PersistentVolume, hold action.Charge) {
+func emitRecyclingHolders(c *Context, volume *corev1.PersistentVolume, stored storage, hold action.Charge) {
 	isRecyclable := volume.Spec.PersistentVolumeReclaimPolicy == corev1.PersistentVolumeReclaimRecycle
 	isRecycled := isRecyclable && volume.Spec.ClaimRef == nil && mayBeRecycled(c, volume)
 	// The holders of a terminating volume have an uncertain erasure, so they are restated with a certain one before their removal.
@@ -79,7 +79,7 @@ func emitRecyclingHolders(c *Context, volume *corev1.PersistentVolume, hold acti
 			// that has failed, or whose volume is being deleted, may or may not finish.
 			isAmbiguous := claim.UID == "" && claim.Namespace != "" || hasFailed && !hold.Erases || volume.DeletionTimestamp != nil
 			hold.ErasureUncertain = statesUncertainErasures(c) && isRecyclable && isAmbiguous && !confirmsErasure
-			holder.Charges = []action.Charge{hold}
+			holder.Charges = stored.listHolds(hold, "")
 			c.Emit(holder)
 		}
 	}

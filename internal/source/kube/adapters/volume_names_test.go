@@ -1,0 +1,60 @@
+package adapters_test
+
+import (
+	"fmt"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/to-harbor/plimsoll/action"
+	"github.com/to-harbor/plimsoll/api"
+	"github.com/to-harbor/plimsoll/internal/source/kube/commit"
+	"github.com/to-harbor/plimsoll/internal/source/kube/kubetest"
+)
+
+const poolPathFields = `hostPath: {path: /data}, nodeAffinity: {required: {nodeSelectorTerms: [{matchExpressions: [{key: pool, operator: In, values: [fast]}]}]}}`
+
+func (s scenario) newBoundVolume(namespace, specFields string) commit.Object {
+	return s.parseObject(`{apiVersion: v1, kind: PersistentVolume, metadata: {name: %[1]s, uid: %[1]s}, spec: {claimRef: {namespace: %[1]s}, %s}}`, namespace, specFields)
+}
+
+func TestHistoryUnderTheNamesOfRelease030StillConflicts(t *testing.T) {
+	for formerName, specFields := range map[string]string{
+		"local/fast/data":      poolPathFields,
+		"fc/w1,w2/1":           `fc: {targetWWNs: [w2, w1], lun: 1}`,
+		"nfs/Filer/data":       `nfs: {server: Filer, path: /data}`,
+		"iscsi/portal/Disks/1": `iscsi: {targetPortal: portal, portals: [other], iqn: Disks, lun: 1}`,
+	} {
+		t.Run(formerName, func(t *testing.T) {
+			s := newScenario(t, selectRelease030)
+			volume := s.newBoundVolume("acme", specFields)
+			s.RequirePut(volume)
+			for _, body := range s.Mapper.ListObjects() {
+				if holder, isHolder := body.(*action.PutCharges); isHolder {
+					require.Equal(t, []action.Charge{{Family: action.FamilyVolume, Counter: formerName}}, holder.Charges)
+				}
+			}
+			s.RequireDelete(volume)
+			s.Mapper = loadMapper(t, s.Store, s.Mapper.GetHistory())
+			s.RequireSnapshot()
+			s.RequirePut(s.newBoundVolume("globex", specFields), api.RuleVolumeConflict)
+		})
+	}
+}
+
+func TestAffinityOfManyNodesHasBoundedHoldsAndAGap(t *testing.T) {
+	s := newScenario(t)
+	s.RequirePut(s.newBoundVolume("acme", poolPathFields))
+	newNode := func(index int) commit.Object {
+		node := kubetest.NewNode(fmt.Sprint("fast", index), "64")
+		node.Labels = map[string]string{"pool": "fast"}
+		return node
+	}
+	for index := range 65 {
+		require.NotContains(t, s.FormatCoverage(), "over 64 nodes")
+		s.RequirePut(newNode(index))
+	}
+	require.Len(t, s.MapPut(newNode(65)), 1, "a further node restates no volume")
+	require.Contains(t, s.FormatCoverage(), "the same affinity or none: acme")
+	s.RequirePut(s.newBoundVolume("globex", poolPathFields), api.RuleVolumeConflict)
+}

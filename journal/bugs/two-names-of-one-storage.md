@@ -1,0 +1,13 @@
+# Two names of one storage did not conflict
+
+**Found by** a tester (a model), from public reports, on a real API server.
+
+**How it showed.** A `hostPath` without an affinity contained another tenant's directory on a node, or a LUN was bound again through its second portal. Both read `safe`. A review found the same for lists of Fibre Channel ports, the spelling of an NFS server, the NFS CSI driver and the zones of a GCE disk, and a false conflict between an affinity and its negation.
+
+**Cause.** The name of the storage was the text of the volume.
+
+**Fix.** A volume holds [each name](../storage-names.md) of its storage. Handles of other CSI drivers stay opaque.
+
+**Tests.** `storage-names.txt` of `TestScripts`, `TestHistoryUnderTheNamesOfRelease030StillConflicts`, `TestAffinityOfManyNodesHasBoundedHoldsAndAGap`, the model's mix "local volumes", and two Kubernetes cases.
+
+**Cost.** One hold for each portal, port or node, and about 8 more bytes for each local volume. A conflict has one finding for each shared name.

@@ -1,0 +1,18 @@
+# The names of one storage
+
+**Problem.** A volume had one name, built from the text of its object. One LUN has several portals, and one path is on each node that an affinity allows, so two volumes of the same data could have different names.
+
+A volume now holds each name that reaches its storage. The ledger already merges several holds of one action into one alert and one incident.
+
+| Option for paths on nodes | Result |
+|---|---|
+| One hold for each node of the cluster | 1,000 volumes without an affinity on 1,000 nodes are a million holds, and each new node restates them all. |
+| The agent joins the volumes whose paths overlap | It misses a volume that was deleted with its data, which only the ledger remembers. |
+| Only the pod holds the path on its node | The binding stays `safe`, and deleting the volume does not erase what its pods held. |
+| The ledger reads `local/*/PATH` as every node | Chosen for a volume without an affinity. A second tree, ordered by path, visits only the volumes that overlap. |
+| The agent resolves a selector to its nodes | Chosen for other affinities, up to 64 nodes, beyond which it is a coverage gap. Taking a wide selector for every node would page for two pools that each have a `/data`. |
+
+**iSCSI.** An IQN should be unique, but servers that were set up from one example share theirs. Two volumes with one IQN and LUN and no common portal therefore fit both one server with two addresses and two servers. That is a coverage gap.
+
+**Earlier history.** A ledger of release 0.3.0 has its history under the name from the text. Holding that name for writing would keep its false conflicts: `gpu In [true]` and `disk In [true]` have the same text.
+Dropping it would forget unerased data. So a volume holds it for reading, which meets only the writers that it already has. An affinity with `NotIn` does not hold it, because its text names the nodes that it excludes.
