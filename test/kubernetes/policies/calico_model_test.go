@@ -6,7 +6,6 @@ import (
 	"maps"
 	"math"
 	"net/netip"
-	"regexp"
 	"slices"
 	"strconv"
 	"strings"
@@ -24,6 +23,8 @@ import (
 //
 //	libcalico-go/lib/backend/syncersv1/updateprocessors   the scope of selectors
 //	libcalico-go/lib/backend/k8s/conversion               the labels of an endpoint, and the order of a NetworkPolicy
+//	libcalico-go/lib/validator/v1, felix/calc/validation_filter.go   the policies that are discarded
+//	felix/rules/policy.go                                 the IP families of a rule
 //	felix/calc/policy_sorter.go                           the order of tiers and policies, and absent types
 //	felix/rules/endpoints.go                              the end of a tier, and the profile
 
@@ -50,7 +51,7 @@ type calicoRule struct {
 
 type calicoEntity struct {
 	Selector, NotSelector, NamespaceSelector string
-	Nets, NotNets                            []netip.Prefix
+	Nets, NotNets                            []string
 	Ports, NotPorts                          []intstr.IntOrString
 	ServiceAccounts                          *struct{ Names []string }
 }
@@ -86,7 +87,7 @@ func newCalicoDecider(u *universe, manifests []object) decider {
 			policies = append(policies, convertKubernetesPolicy(decodeObject[networkingv1.NetworkPolicy](manifest)))
 		} else if decoded := decodeObject[calicoObject](manifest); decoded.Kind == "Tier" {
 			tiers[decoded.Name] = &calicoTier{name: decoded.Name, defaultAction: decoded.Spec.DefaultAction, order: ptr.Deref(decoded.Spec.Order, math.Inf(1))}
-		} else if !decoded.Spec.DoNotTrack && !decoded.Spec.PreDNAT { // Those apply only to the endpoints of hosts.
+		} else if !decoded.Spec.DoNotTrack && !decoded.Spec.PreDNAT && decoded.isValid() { // Those two apply only to the endpoints of hosts.
 			policies = append(policies, model.convertPolicy(decoded))
 		}
 	}
@@ -146,8 +147,37 @@ type calicoModel struct {
 	selectors map[[2]string]predicate
 }
 
+func (o *calicoObject) isValid() bool {
+	selectors := []string{o.Spec.Selector}
+	for _, rule := range slices.Concat(o.Spec.Ingress, o.Spec.Egress) {
+		protocol := formatProtocol(rule.Protocol)
+		if !slices.Contains([]string{"", "TCP", "UDP", "SCTP", "ICMP"}, protocol) {
+			return false
+		}
+		for _, text := range slices.Concat(rule.Destination.Ports, rule.Destination.NotPorts) {
+			if first, last := parsePortRange(text); protocol == "" || protocol == "ICMP" || first < 1 || first > last {
+				return false
+			}
+		}
+		for _, entity := range []calicoEntity{rule.Source, rule.Destination} {
+			selectors = append(selectors, entity.Selector, entity.NotSelector, entity.NamespaceSelector)
+		}
+	}
+	return !slices.ContainsFunc(selectors, func(selector string) bool { return parseSelector("", selector) == nil })
+}
+
+func formatProtocol(protocol *intstr.IntOrString) string {
+	if protocol == nil {
+		return ""
+	}
+	return cmp.Or(map[string]string{"1": "ICMP", "6": "TCP", "17": "UDP", "132": "SCTP"}[protocol.String()], strings.ToUpper(protocol.String()))
+}
+
 func (m calicoModel) convertPolicy(policy *calicoObject) calicoPolicy {
 	spec := policy.Spec
+	if parseSelector("", spec.NamespaceSelector) == nil {
+		spec.NamespaceSelector = ""
+	}
 	return calicoPolicy{
 		tier: cmp.Or(spec.Tier, "default"), order: ptr.Deref(spec.Order, math.Inf(1)), key: policy.Name + "/" + policy.Namespace + "/" + policy.Kind,
 		isApplied: func(d direction, subject endpoint) bool {
@@ -157,13 +187,11 @@ func (m calicoModel) convertPolicy(policy *calicoObject) calicoPolicy {
 		},
 		findAction: func(d direction, from, to endpoint, p port) string {
 			for _, rule := range [...][]calicoRule{ingress: spec.Ingress, egress: spec.Egress}[d] {
-				isProtocol := func(protocol *intstr.IntOrString) bool {
-					return cmp.Or(map[int32]string{6: "TCP", 17: "UDP", 132: "SCTP"}[protocol.IntVal], protocol.StrVal) == p.Protocol
-				}
+				isProtocol := func(protocol *intstr.IntOrString) bool { return formatProtocol(protocol) == p.Protocol }
 				if rule.Action != "Log" && rule.IPVersion != 6 && (rule.Protocol == nil || isProtocol(rule.Protocol)) && (rule.NotProtocol == nil || !isProtocol(rule.NotProtocol)) &&
 					(len(rule.Destination.Ports) == 0 || containsPort(rule.Destination.Ports, p)) && !containsPort(rule.Destination.NotPorts, p) &&
 					m.matchEntity(policy.Namespace, rule.Source, from) && m.matchEntity(policy.Namespace, rule.Destination, to) {
-					return rule.Action
+					return strings.ToUpper(rule.Action[:1]) + rule.Action[1:]
 				}
 			}
 			return ""
@@ -173,13 +201,31 @@ func (m calicoModel) convertPolicy(policy *calicoObject) calicoPolicy {
 
 func containsPort(ranges []intstr.IntOrString, p port) bool {
 	return slices.ContainsFunc(ranges, func(text intstr.IntOrString) bool {
-		first, last := uint16(text.IntVal), uint16(text.IntVal)
-		if text.Type == intstr.String {
-			_, err := fmt.Sscanf(text.StrVal, "%d:%d", &first, &last)
-			requireNoError(err)
-		}
+		first, last := parsePortRange(text)
 		return first <= p.Number && p.Number <= last
 	})
+}
+
+func parsePortRange(text intstr.IntOrString) (first, last uint16) {
+	if text.Type == intstr.Int {
+		return uint16(text.IntVal), uint16(text.IntVal)
+	}
+	_, err := fmt.Sscanf(text.StrVal, "%d:%d", &first, &last)
+	requireNoError(err)
+	return first, last
+}
+
+// matchNets evaluates one list of addresses for a connection of IPv4. A list that has only IPv6 removes its rule, even if it is negated.
+func matchNets(nets []string, e endpoint, isNegated bool) bool {
+	var prefixes []netip.Prefix
+	for _, text := range nets {
+		if address, err := netip.ParseAddr(text); err == nil {
+			prefixes = append(prefixes, netip.PrefixFrom(address, address.BitLen()))
+		} else if prefix, err := netip.ParsePrefix(text); err == nil {
+			prefixes = append(prefixes, prefix)
+		}
+	}
+	return len(prefixes) == 0 || slices.ContainsFunc(prefixes, func(prefix netip.Prefix) bool { return prefix.Addr().Is4() }) && containsPod(prefixes, e) != isNegated
 }
 
 func containsPod(prefixes []netip.Prefix, e endpoint) bool {
@@ -194,10 +240,10 @@ func (m calicoModel) matchEntity(namespace string, entity calicoEntity, e endpoi
 	}
 	// Any selector of endpoints limits a namespaced rule to its namespace, unless it has a selector of namespaces.
 	isLocal := namespace != "" && entity.NamespaceSelector == "" && (entity.Selector != "" || entity.NotSelector != "" || len(accounts) > 0)
-	return (!isLocal || e.namespace.Name == namespace) && m.isSelected(e, calicoNamespaceLabelPrefix, entity.NamespaceSelector) &&
+	return (!isLocal || e.namespace.Name == namespace) && m.isSelected(e, calicoNamespaceLabelPrefix, strings.ReplaceAll(entity.NamespaceSelector, "global()", "!all()")) &&
 		m.isSelected(e, "", entity.Selector) && (entity.NotSelector == "" || !m.isSelected(e, "", entity.NotSelector)) &&
 		(len(accounts) == 0 || slices.Contains(accounts, e.pod.Spec.ServiceAccountName)) &&
-		(len(entity.Nets) == 0 || containsPod(entity.Nets, e)) && !containsPod(entity.NotNets, e)
+		matchNets(entity.Nets, e, false) && matchNets(entity.NotNets, e, true)
 }
 
 // isSelected evaluates selector with prefix before each of its keys. An empty one matches everything.
@@ -207,78 +253,9 @@ func (m calicoModel) isSelected(e endpoint, prefix, selector string) bool {
 	}
 	key := [2]string{prefix, selector}
 	if m.selectors[key] == nil {
-		m.selectors[key] = (&selectorParser{prefix, selectorToken.FindAllString(selector, -1)}).parseDisjunction()
+		m.selectors[key] = parseSelector(prefix, selector)
 	}
 	return m.selectors[key](m.endpointLabels[e.index])
-}
-
-type predicate func(labels.Set) bool
-
-var selectorToken = regexp.MustCompile(`'[^']*'|"[^"]*"|&&|\|\||[=!]=|[!(){}]|[\w./-]+`)
-
-// selectorParser reads valid selectors only.
-type selectorParser struct {
-	keyPrefix string
-	tokens    []string
-}
-
-func (p *selectorParser) readToken() (token string) {
-	token, p.tokens = p.tokens[0], p.tokens[1:]
-	return strings.Trim(token, `'"`)
-}
-
-func (p *selectorParser) skipToken(token string) bool {
-	return len(p.tokens) > 0 && p.tokens[0] == token && p.readToken() != ""
-}
-
-func (p *selectorParser) parseDisjunction() predicate {
-	left := p.parseConjunction()
-	if !p.skipToken("||") {
-		return left
-	}
-	right := p.parseDisjunction()
-	return func(set labels.Set) bool { return left(set) || right(set) }
-}
-
-func (p *selectorParser) parseConjunction() predicate {
-	left := p.parseTerm()
-	if !p.skipToken("&&") {
-		return left
-	}
-	right := p.parseConjunction()
-	return func(set labels.Set) bool { return left(set) && right(set) }
-}
-
-func (p *selectorParser) parseTerm() predicate {
-	token := p.readToken()
-	switch token {
-	case "!":
-		operand := p.parseTerm()
-		return func(set labels.Set) bool { return !operand(set) }
-	case "(":
-		defer p.skipToken(")")
-		return p.parseDisjunction()
-	case "all", "global": // global() matches only what has no namespace.
-		p.tokens = p.tokens[2:]
-		return func(labels.Set) bool { return token == "all" }
-	case "has":
-		key := p.keyPrefix + p.tokens[1]
-		p.tokens = p.tokens[3:]
-		return func(set labels.Set) bool { return set.Has(key) }
-	}
-	key, operator := p.keyPrefix+token, p.readToken()
-	var values []string
-	if p.skipToken("in"); p.skipToken("{") {
-		for !p.skipToken("}") {
-			values = append(values, p.readToken())
-		}
-	} else {
-		values = append(values, p.readToken())
-	}
-	// A negation also matches an absent label.
-	return func(set labels.Set) bool {
-		return (set.Has(key) && slices.Contains(values, set[key])) == (operator == "==" || operator == "in")
-	}
 }
 
 // convertKubernetesPolicy returns policy as one of the default tier, with only allow rules.

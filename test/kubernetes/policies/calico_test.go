@@ -45,6 +45,10 @@ func (g *generator) omitFields(fields object, percent int) object {
 func (g *generator) drawCalicoSelector(keys ...labelKey) string {
 	label := drawOne(g, keys...)
 	first, second := drawOne(g, label.values...), drawOne(g, label.values...)
+	if g.drawPercent(2) {
+		return fmt.Sprintf(drawOne(g, "%s = '%s'", "%s == %s", "%s == '%s'\n", "%s in {'%s' 'a'}", "%s in ('%s')", "(%s == '%s'", "%s == '%s' &&", "%s == '%s' and all()",
+			"has (%s) || a == '%s'", "%s notIn {'%s'}", "%s\tnot \t in{'%s',}", "!!%s=='%s'", "%s in {,'%s'}", "%sin {'%s'}"), label.key, first)
+	}
 	switch g.IntN(14) {
 	case 0:
 		return g.drawCalicoSelector(keys...) + " && " + g.drawCalicoSelector(keys...)
@@ -53,11 +57,11 @@ func (g *generator) drawCalicoSelector(keys ...labelKey) string {
 	case 2:
 		return drawOne(g, "!", "") + "(" + g.drawCalicoSelector(keys...) + ")"
 	case 3, 4:
-		return "all()"
+		return drawOne(g, "all()", "all()", "all()", "all( )", "global()")
 	case 5, 6:
 		return fmt.Sprintf("%shas(%s)", drawOne(g, "!", ""), label.key)
 	case 7, 8:
-		return fmt.Sprintf(`%s %s {'%s', "%s"}`, label.key, drawOne(g, "in", "not in"), first, second)
+		return fmt.Sprintf(`%s %s {'%s', "%s"}`, label.key, drawOne(g, "in", "in", "not in", "notin"), first, second)
 	default:
 		return fmt.Sprintf("%s %s '%s'", label.key, drawOne(g, "==", "==", "!="), first)
 	}
@@ -71,7 +75,11 @@ func (g *generator) drawCalicoPolicy() object {
 	drawNamespaces := func() string {
 		return g.drawCalicoSelector(teamKey, teamKey, nameKey, labelKey{"projectcalico.org/name", tenantNames})
 	}
-	drawNets := func() []string { return []string{drawOne(g, "0.0.0.0/0", "10.0.0.0/8", "192.0.2.0/24")} }
+	drawNets := func() []string {
+		return drawList(g, 1, 2, func() string {
+			return drawOne(g, "0.0.0.0/0", "10.0.0.0/8", "192.0.2.0/24", "192.0.2.1", "fd00::/8", "fd00::1", "010.0.0.0/8", "office")
+		})
+	}
 	drawEntity := func(omitPercent int) object {
 		entity := g.omitFields(object{"selector": drawPods(), "namespaceSelector": drawOne(g, drawNamespaces(), drawNamespaces(), drawNamespaces(), drawNamespaces(), "global()")}, omitPercent)
 		for key, value := range g.omitFields(object{"notSelector": drawPods(), "serviceAccounts": object{"names": []string{"robot"}}, "nets": drawNets(), "notNets": drawNets()}, 93) {
@@ -81,12 +89,17 @@ func (g *generator) drawCalicoPolicy() object {
 	}
 	drawRule := func(d direction) object {
 		rule := g.omitFields(object{"notProtocol": drawOne[any](g, "UDP", 6), "ipVersion": drawOne(g, 4, 4, 6)}, 93)
-		rule["action"] = drawOne(g, "Allow", "Allow", "Allow", "Deny", "Deny", "Pass", "Log")
+		rule["action"] = drawOne(g, "Allow", "Allow", "Allow", "Deny", "Deny", "Pass", "Log", drawOne(g, "allow", "deny", "pass"))
 		rule[d.selectText("source", "destination")], rule[d.selectText("destination", "source")] = drawEntity(45), drawEntity(92)
 		if g.drawPercent(35) {
-			rule["protocol"] = drawOne[any](g, "TCP", "TCP", 6, "UDP", 17, "SCTP")
+			rule["protocol"] = drawOne[any](g, "TCP", "TCP", 6, "UDP", 17, "SCTP", drawOne[any](g, "tcp", "6", "ICMP", "HTTP", 0, nil))
 			if g.drawPercent(80) {
-				rule["destination"].(object)[drawOne(g, "ports", "ports", "notPorts")] = drawList(g, 1, 2, func() any { return drawOne[any](g, 80, 443, "80:443", "81:443") })
+				rule["destination"].(object)[drawOne(g, "ports", "ports", "notPorts")] = drawList(g, 1, 2, func() any {
+					if g.drawPercent(4) {
+						return drawOne[any](g, 0, "0:80", "443:80")
+					}
+					return drawOne[any](g, 80, 443, "80:443", "81:443")
+				})
 			}
 		}
 		return rule

@@ -11,8 +11,12 @@ func TestVerdictsAgreeWithCilium(t *testing.T) {
 	runDifferentialTest(t, oracle{
 		setup: []object{ciliumNode},
 		drawPolicies: func(g *generator) []object {
+			if g.drawPercent(50) {
+				g.podKeys = append(g.podKeys, appKey, g.drawCiliumKey(""), g.drawCiliumKey(""))
+				g.namespaceKeys, g.blocks = append(g.namespaceKeys, betaTeamKey), append(g.blocks, "192.000.2.0/24")
+			}
 			return drawList(g, 1, 7, func() object {
-				return drawOne(g, g.drawNetworkPolicy, g.drawClusterNetworkPolicy, g.drawCiliumPolicy, g.drawCiliumPolicy)()
+				return drawOne(g, g.drawNetworkPolicyForCilium, g.drawClusterNetworkPolicyForCilium, g.drawCiliumPolicy, g.drawCiliumPolicy)()
 			})
 		},
 		newDecider: newProgramPool(t, "cilium").newDecider,
@@ -21,7 +25,10 @@ func TestVerdictsAgreeWithCilium(t *testing.T) {
 
 func (g *generator) drawCiliumPolicy() object {
 	drawEndpoints := func(emptyPercent int) object {
-		source := drawOne(g, "", "", "k8s:", "any:")
+		source := drawOne(g, "", "", "", "", "k8s:", "k8s:", "any:", "any:", "unspec:")
+		if g.drawPercent(15) {
+			return g.drawSelector(0, g.drawCiliumKey(source), g.drawCiliumKey(source), labelKey{drawOne(g, "reserved:world", "reserved:init", "node:app"), []string{""}})
+		}
 		return g.drawSelector(emptyPercent,
 			labelKey{source + appKey.key, appKey.values},
 			labelKey{source + "io.cilium.k8s.policy.serviceaccount", []string{"robot"}},
@@ -73,6 +80,9 @@ func (g *generator) drawCiliumPolicy() object {
 				return drawPortRule()
 			})
 		}
+		if g.drawPercent(10) {
+			return g.drawCiliumEdgeCase(d, isDenial)
+		}
 		return rule
 	}
 	drawSpec := func() object {
@@ -84,6 +94,12 @@ func (g *generator) drawCiliumPolicy() object {
 			}
 			if g.drawPercent(30) {
 				defaults[drawOne(g, field, field, "ingress")], spec["enableDefaultDeny"] = g.drawPercent(30), defaults
+			}
+		}
+		if g.drawPercent(3) {
+			spec["nodeSelector"] = object{}
+			if g.drawPercent(80) {
+				delete(spec, "endpointSelector")
 			}
 		}
 		return spec

@@ -15,11 +15,17 @@ type generator struct {
 	// priorities has the unused priorities of admin policies, since equal ones have no defined order.
 	priorities  []int
 	objectCount int
+	// podKeys, namespaceKeys and blocks are what the policies of Kubernetes may name.
+	podKeys, namespaceKeys []labelKey
+	blocks                 []string
 }
 
 func newGenerator(seed uint64) *generator {
 	random := rand.New(rand.NewPCG(seed, 0))
-	return &generator{Rand: random, priorities: random.Perm(32)}
+	return &generator{
+		Rand: random, priorities: random.Perm(32),
+		podKeys: []labelKey{appKey}, namespaceKeys: []labelKey{teamKey, nameKey}, blocks: []string{"0.0.0.0/0", "192.0.2.0/24"},
+	}
 }
 
 func sortKeys[Value any](values map[string]Value) []string { return slices.Sorted(maps.Keys(values)) }
@@ -123,13 +129,13 @@ func (g *generator) drawNetworkPolicy() object {
 	drawPeer := func() object {
 		switch g.IntN(10) {
 		case 0:
-			return object{"ipBlock": object{"cidr": drawOne(g, "0.0.0.0/0", "192.0.2.0/24")}}
+			return object{"ipBlock": object{"cidr": drawOne(g, g.blocks...)}}
 		case 1:
-			return object{"podSelector": g.drawSelector(40, appKey)}
+			return object{"podSelector": g.drawSelector(40, g.podKeys...)}
 		case 2, 3, 4:
-			return object{"podSelector": g.drawSelector(20, appKey), "namespaceSelector": g.drawSelector(20, teamKey, nameKey)}
+			return object{"podSelector": g.drawSelector(20, g.podKeys...), "namespaceSelector": g.drawSelector(20, g.namespaceKeys...)}
 		default:
-			return object{"namespaceSelector": g.drawSelector(15, teamKey, nameKey)}
+			return object{"namespaceSelector": g.drawSelector(15, g.namespaceKeys...)}
 		}
 	}
 	drawPort := func() object {
@@ -143,7 +149,7 @@ func (g *generator) drawNetworkPolicy() object {
 			return object{"protocol": protocol, "port": first, "endPort": last}
 		}
 	}
-	spec := object{"podSelector": g.drawSelector(60, appKey)}
+	spec := object{"podSelector": g.drawSelector(60, g.podKeys...)}
 	var types []string
 	for _, d := range g.drawDirections() {
 		types = append(types, d.selectText("Ingress", "Egress"))
@@ -159,9 +165,9 @@ func (g *generator) drawNetworkPolicy() object {
 func (g *generator) drawAdminSpec(actions []string, portField string, drawPort func() object) object {
 	drawPods := func() object {
 		if g.drawPercent(70) {
-			return object{"namespaces": g.drawSelector(40, teamKey, nameKey)}
+			return object{"namespaces": g.drawSelector(40, g.namespaceKeys...)}
 		}
-		return object{"pods": object{"namespaceSelector": g.drawSelector(40, teamKey, nameKey), "podSelector": g.drawSelector(10, appKey)}}
+		return object{"pods": object{"namespaceSelector": g.drawSelector(40, g.namespaceKeys...), "podSelector": g.drawSelector(10, g.podKeys...)}}
 	}
 	spec := object{"subject": drawPods(), "priority": g.priorities[0]}
 	g.priorities = g.priorities[1:]

@@ -69,6 +69,9 @@ func (u *universe) addPod(namespace *corev1.Namespace, app, account string) {
 	pod := kubetest.BindPod(kubetest.NewPod(namespace.Name, fmt.Sprint("pod-", index), "0"), "node")
 	if app != "" {
 		pod.Labels = map[string]string{"app": app}
+		for _, key := range ciliumIgnoredKeys {
+			pod.Labels[key] = app
+		}
 	}
 	address := fmt.Sprintf("10.0.%d.%d", index/250, index%250+1)
 	pod.UID, pod.Spec.ServiceAccountName = types.UID(pod.Name), account
@@ -81,7 +84,7 @@ func newNamespace(name, tenant, team string) *corev1.Namespace {
 	namespace := kubetest.NewNamespace(name, tenant)
 	namespace.Labels[corev1.LabelMetadataName] = name
 	if team != "" {
-		namespace.Labels["team"] = team
+		namespace.Labels["team"], namespace.Labels[betaTeamKey.key] = team, team
 	}
 	return namespace
 }

@@ -65,11 +65,14 @@ func init() {
 
 func adaptPolicy(c *Context, policy *networkingv1.NetworkPolicy) {
 	object := newPolicyObject(c, commit.NetworkPolicies, policy, policy.Name)
+	policy = applyCiliumParser(c, policy)
 	isIngress := slices.Contains(policy.Spec.PolicyTypes, networkingv1.PolicyTypeIngress)
 	selectsAllPods := isIngress && len(policy.Spec.PodSelector.MatchLabels)+len(policy.Spec.PodSelector.MatchExpressions) == 0
 	if isIngress {
 		if selectsAllPods {
 			isolatedNamespaces.Publish(c, policy.Namespace, struct{}{})
+		} else if isChangedByCilium(c, nil, &policy.Spec.PodSelector) {
+			orderedNamespaces.Publish(c, policy.Namespace, struct{}{})
 		} else if selector, err := metav1.LabelSelectorAsSelector(&policy.Spec.PodSelector); err == nil {
 			ingressSelectors.Publish(c, policy.Namespace, selector)
 		} else {
@@ -94,7 +97,7 @@ func compileNetworkPolicy(c *Context, policy *networkingv1.NetworkPolicy) (polic
 	position := defaultTier
 	position.Name = formatCalicoSortKey(policy.Name, policy.Namespace)
 	newPolicy := func(direction reachability.Direction) reachability.Policy {
-		return reachability.Policy{Position: position, Direction: direction, Subject: matchSelector(c, reachability.SubjectPod, &policy.Spec.PodSelector), Isolates: true}
+		return reachability.Policy{Position: position, Direction: direction, Subject: matchLocalPods(c, reachability.SubjectNamespace, reachability.SubjectPod, &policy.Spec.PodSelector), Isolates: true}
 	}
 	addRule := func(compiled *reachability.Policy, peers []networkingv1.NetworkPolicyPeer, ports []networkingv1.NetworkPolicyPort) {
 		match := matchAnyOrAll(c, peers, func(peer networkingv1.NetworkPolicyPeer) reachability.Match {
@@ -129,10 +132,21 @@ func matchPolicyPeer(c *Context, rule blockRule, peer networkingv1.NetworkPolicy
 	case peer.IPBlock != nil:
 		return matchBlock(c, rule, []string{peer.IPBlock.CIDR}, peer.IPBlock.Except)
 	case peer.NamespaceSelector == nil:
-		return matchNamespaces(rule.namespace).And(c, matchSelector(c, reachability.PeerPod, peer.PodSelector))
+		return matchNamespaces(rule.namespace).And(c, matchLocalPods(c, reachability.PeerNamespace, reachability.PeerPod, peer.PodSelector))
 	default:
-		return matchSelector(c, reachability.PeerNamespace, peer.NamespaceSelector).And(c, matchSelector(c, reachability.PeerPod, peer.PodSelector))
+		return matchStandardPods(c, reachability.PeerNamespace, reachability.PeerPod, peer.NamespaceSelector, peer.PodSelector)
 	}
+}
+
+// matchLocalPods matches a selector of the pods in the namespace of its policy. The caller limits it to that namespace.
+func matchLocalPods(c *Context, namespaceScope, podScope reachability.Scope, pods *metav1.LabelSelector) reachability.Match {
+	if !isChangedByCilium(c, nil, pods) {
+		return matchSelector(c, podScope, pods)
+	}
+	// Cilium overwrites this key with the policy's namespace.
+	merged := mergeCiliumSelectors(nil, pods)
+	delete(merged.MatchLabels, ciliumNamespaceKey)
+	return matchCiliumEndpoints(c, merged, namespaceScope, podScope)
 }
 
 func matchPolicyPort(port networkingv1.NetworkPolicyPort) reachability.Match {

@@ -37,6 +37,10 @@ const (
 	vpcLabel                  = "virtual private cloud"
 )
 
+func hasEnforcedPolicies(c *Context) bool {
+	return c.Options.FeatureVersion.Has(feature.EnforcedPolicies)
+}
+
 // unmodelledScope is the scope of the partial rules in the gap of a policy that is not evaluated exactly.
 const unmodelledScope = "unmodelled"
 
@@ -196,6 +200,20 @@ func matchSelector(c *Context, scope reachability.Scope, selector *metav1.LabelS
 	return matchRequirements(c, selector, func(key string, operator action.Operator, values ...string) reachability.Match {
 		return reachability.MatchLabel(scope, key, operator, values...)
 	})
+}
+
+// matchStandardPods matches the selectors of a policy of Kubernetes, which any plug-in can enforce. Each can be nil.
+func matchStandardPods(c *Context, namespaceScope, podScope reachability.Scope, namespaces, pods *metav1.LabelSelector) reachability.Match {
+	if isChangedByCilium(c, namespaces, pods) {
+		return matchCiliumEndpoints(c, mergeCiliumSelectors(namespaces, pods), namespaceScope, podScope)
+	}
+	if namespaces == nil {
+		return matchSelector(c, podScope, pods)
+	}
+	if pods == nil {
+		return matchSelector(c, namespaceScope, namespaces)
+	}
+	return matchSelector(c, namespaceScope, namespaces).And(c, matchSelector(c, podScope, pods))
 }
 
 // labelMatcher compiles one requirement, in a dialect in which its key decides whose label it tests.

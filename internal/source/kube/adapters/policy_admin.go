@@ -82,8 +82,12 @@ var adminVerdicts = map[string]reachability.Verdict{
 func init() {
 	const group = "policy.networking.k8s.io"
 	register(newDialect("admin network policies",
-		onPolicy(group, "adminnetworkpolicies", compileAdminPolicy),
+		onPolicy(group, "adminnetworkpolicies", compileFormerAdminPolicy),
 		onPolicy(group, "clusternetworkpolicies", func(c *Context, policy *adminPolicy) []reachability.Policy {
+			if policy.isRejectedByCilium() && isEnforcedByCilium(c) {
+				c.AddObjectGap(ciliumRejectionGap)
+				return nil
+			}
 			policies := compileAdminPolicy(c, policy)
 			// Unlike the API's specification, Cilium applies the default denial of an isolated pod only after the baseline.
 			for index := range policies {
@@ -93,9 +97,18 @@ func init() {
 		}),
 		onPolicy(group, "baselineadminnetworkpolicies", func(c *Context, policy *adminPolicy) []reachability.Policy {
 			policy.Spec.Tier, policy.Spec.Priority = "Baseline", math.MaxFloat64
-			return compileAdminPolicy(c, policy)
+			return compileFormerAdminPolicy(c, policy)
 		}),
 	))
+}
+
+// compileFormerAdminPolicy compiles the two kinds that precede ClusterNetworkPolicy.
+func compileFormerAdminPolicy(c *Context, policy *adminPolicy) []reachability.Policy {
+	if isEnforcedByCilium(c) {
+		c.AddObjectGap("Cilium enforces neither AdminNetworkPolicies nor their baseline, so they are taken to have no effect")
+		return nil
+	}
+	return compileAdminPolicy(c, policy)
 }
 
 func compileAdminPolicy(c *Context, policy *adminPolicy) (policies []reachability.Policy) {
@@ -143,21 +156,21 @@ func appendRule(c *Context, rules []reachability.Rule, verdict reachability.Verd
 func (p adminPeer) matchPods(c *Context, namespaceScope, podScope reachability.Scope) reachability.Match {
 	switch {
 	case p.Namespaces != nil:
-		return p.Namespaces.matchNamespaces(c, namespaceScope)
+		return p.Namespaces.matchPods(c, namespaceScope, podScope, nil)
 	case p.Pods == nil:
 		return reachability.Unknown
 	case p.Pods.Namespaces != nil:
-		return p.Pods.Namespaces.matchNamespaces(c, namespaceScope).And(c, matchSelector(c, podScope, p.Pods.PodSelector))
+		return p.Pods.Namespaces.matchPods(c, namespaceScope, podScope, p.Pods.PodSelector)
 	default:
-		return matchSelector(c, namespaceScope, p.Pods.NamespaceSelector).And(c, matchSelector(c, podScope, p.Pods.PodSelector))
+		return matchStandardPods(c, namespaceScope, podScope, p.Pods.NamespaceSelector, p.Pods.PodSelector)
 	}
 }
 
-func (n *adminNamespaces) matchNamespaces(c *Context, scope reachability.Scope) reachability.Match {
+func (n *adminNamespaces) matchPods(c *Context, namespaceScope, podScope reachability.Scope, pods *metav1.LabelSelector) reachability.Match {
 	if n.SameLabels != nil || n.NotSameLabels != nil {
-		return reachability.Unknown
+		return reachability.Unknown.And(c, matchSelector(c, podScope, pods))
 	}
-	return matchSelector(c, scope, cmp.Or(n.NamespaceSelector, &n.LabelSelector))
+	return matchStandardPods(c, namespaceScope, podScope, cmp.Or(n.NamespaceSelector, &n.LabelSelector), pods)
 }
 
 func (p adminPort) matchPorts() reachability.Match {

@@ -56,6 +56,7 @@ type calicoPolicy struct {
 		Egress                 []calicoRule `json:"egress"`
 		DoNotTrack             bool         `json:"doNotTrack"`
 		PreDNAT                bool         `json:"preDNAT"`
+		PerformanceHints       []string     `json:"performanceHints"`
 	} `json:"spec"`
 }
 
@@ -66,6 +67,13 @@ type calicoRule struct {
 	NotProtocol *intstr.IntOrString `json:"notProtocol"`
 	Source      calicoEntity        `json:"source"`
 	Destination calicoEntity        `json:"destination"`
+	ICMP        calicoICMP          `json:"icmp"`
+	NotICMP     calicoICMP          `json:"notICMP"`
+}
+
+type calicoICMP struct {
+	Type *int `json:"type"`
+	Code *int `json:"code"`
 }
 
 type calicoEntity struct {
@@ -113,12 +121,23 @@ func findCalicoTier(c *Context, name string, tierKind *commit.Kind) (position re
 	if !c.State.IsReadable(tierKind) {
 		return reachability.Position{TierName: name}, true, false
 	}
-	tier, _ := calicoTiers.Get(c, name)
+	tier, found := calicoTiers.Get(c, name)
+	// A tier that does not exist follows even those without an order.
+	if !found && hasEnforcedPolicies(c) {
+		tier.Order = ptr.To(math.Inf(1))
+	}
 	return reachability.Position{TierOrder: ptr.Deref(tier.Order, calicoLastOrder), TierName: name}, tier.DefaultAction != "Pass", true
 }
 
 func compileCalicoPolicy(c *Context, policy *calicoPolicy, tierKind *commit.Kind) (policies []reachability.Policy) {
 	spec := &policy.Spec
+	if hasEnforcedPolicies(c) {
+		if !policy.isValid(c) {
+			c.AddObjectGap("Calico discards some invalid policies, which are taken to have no effect")
+			return nil
+		}
+		policy.normalizeSpec(c)
+	}
 	// Such a policy applies only to hosts.
 	if spec.DoNotTrack || spec.PreDNAT {
 		return nil
@@ -126,9 +145,13 @@ func compileCalicoPolicy(c *Context, policy *calicoPolicy, tierKind *commit.Kind
 	position, isolates, isTierKnown := findCalicoTier(c, spec.Tier, tierKind)
 	position.Order, position.Name = ptr.Deref(spec.Order, calicoLastOrder), formatCalicoSortKey(strings.TrimPrefix(policy.Name, position.TierName+"."), policy.Namespace)
 	subject := parseCalicoPodSelector(c, spec.Selector, reachability.SubjectNamespace, reachability.SubjectPod).
-		And(c, parseCalicoNamespaceSelector(c, spec.NamespaceSelector, reachability.SubjectNamespace))
+		And(c, parseCalicoNamespaceSelector(c, spec.NamespaceSelector, reachability.SubjectNamespace, matchCalicoGlobal(c)))
 	if !isTierKnown || !isCalicoWildcard(spec.ServiceAccountSelector) {
 		subject = subject.And(c, reachability.Unknown)
+	}
+	// In a global policy, Calico takes this all() to require the label of a service account.
+	if hasEnforcedPolicies(c) && policy.Namespace == "" && strings.TrimSpace(spec.ServiceAccountSelector) == "all()" {
+		subject = subject.And(c, reachability.MatchLabel(reachability.SubjectPod, calicoServiceAccountLabel, action.OperatorExists))
 	}
 	// Calico's API fills in absent types: each direction that has rules, or else ingress. An object that was written to the storage
 	// group directly keeps none, and Felix applies it to both.
@@ -166,6 +189,9 @@ func isCalicoWildcard(selector string) bool {
 }
 
 func (r *calicoRule) compile(c *Context, rule blockRule) reachability.Match {
+	if hasEnforcedPolicies(c) && (r.ICMP != calicoICMP{} || !r.normalizeNets(c)) {
+		return reachability.Match{}
+	}
 	peer, subject := &r.Source, &r.Destination
 	if rule.direction == reachability.Egress {
 		peer, subject = subject, peer
@@ -188,6 +214,10 @@ func (r *calicoRule) compile(c *Context, rule blockRule) reachability.Match {
 	if r.Protocol != nil {
 		match = match.And(c, matchCalicoProtocol(r.Protocol))
 	}
+	// Whether this matches another protocol than ICMP depends on the data plane.
+	if hasEnforcedPolicies(c) && (r.NotICMP != calicoICMP{}) {
+		match = match.And(c, reachability.Unknown)
+	}
 	if r.NotProtocol != nil {
 		match = match.And(c, matchCalicoProtocol(r.NotProtocol).Not(c))
 	}
@@ -206,7 +236,7 @@ func (e *calicoEntity) matchPods(c *Context, namespace string, namespaceScope, p
 	if e.Services != nil {
 		return matchNamespaceName(namespaceScope, action.OperatorIn, []string{cmp.Or(e.Services.Namespace, namespace)}).And(c, reachability.Unknown)
 	}
-	match := parseCalicoPodSelector(c, e.Selector, namespaceScope, podScope).And(c, parseCalicoNamespaceSelector(c, e.NamespaceSelector, namespaceScope))
+	match := parseCalicoPodSelector(c, e.Selector, namespaceScope, podScope).And(c, parseCalicoNamespaceSelector(c, e.NamespaceSelector, namespaceScope, reachability.Match{}))
 	if e.NotSelector != "" {
 		match = match.And(c, parseCalicoPodSelector(c, e.NotSelector, namespaceScope, podScope).Not(c))
 	}

@@ -17,14 +17,27 @@ var calicoToken = regexp.MustCompile(`"[^"]*"|'[^']*'|&&|\|\||==|!=|[\w./-]+|\S`
 
 // calicoParser compiles Calico's selector language. || binds less tightly than &&, and that less than !.
 type calicoParser struct {
-	meter      reachability.Meter
+	meter reachability.Meter
+	// acceptsJoinedWords lets an operator of two words be one token, such as notin.
+	acceptsJoinedWords bool
+	// global is the match of global().
+	global     reachability.Match
 	tokens     []string
 	matchLabel labelMatcher
 	isInvalid  bool
 }
 
-func parseCalicoNamespaceSelector(c *Context, expression string, scope reachability.Scope) reachability.Match {
-	return parseCalicoSelector(c, expression, func(key string, operator action.Operator, values ...string) reachability.Match {
+// matchCalicoGlobal matches global() anywhere but in the namespaceSelector of a rule. Only there does Calico replace it by the
+// endpoints without a namespace.
+func matchCalicoGlobal(c *Context) reachability.Match {
+	if hasEnforcedPolicies(c) {
+		return reachability.Everything
+	}
+	return reachability.Match{}
+}
+
+func parseCalicoNamespaceSelector(c *Context, expression string, scope reachability.Scope, global reachability.Match) reachability.Match {
+	return parseCalicoSelector(c, expression, global, func(key string, operator action.Operator, values ...string) reachability.Match {
 		if key == "projectcalico.org/name" {
 			return matchNamespaceName(scope, operator, values)
 		}
@@ -33,7 +46,7 @@ func parseCalicoNamespaceSelector(c *Context, expression string, scope reachabil
 }
 
 func parseCalicoPodSelector(c *Context, expression string, namespaceScope, podScope reachability.Scope) reachability.Match {
-	return parseCalicoSelector(c, expression, func(key string, operator action.Operator, values ...string) reachability.Match {
+	return parseCalicoSelector(c, expression, matchCalicoGlobal(c), func(key string, operator action.Operator, values ...string) reachability.Match {
 		// A pod inherits the labels of its namespace and of its service account under these prefixes.
 		namespaceLabel, isNamespaceLabel := strings.CutPrefix(key, "pcns.")
 		switch {
@@ -54,9 +67,11 @@ func parseCalicoPodSelector(c *Context, expression string, namespaceScope, podSc
 }
 
 // parseCalicoSelector returns reachability.Unknown if expression is invalid. An empty one matches everything.
-func parseCalicoSelector(c *Context, expression string, matchLabel labelMatcher) reachability.Match {
+func parseCalicoSelector(c *Context, expression string, global reachability.Match, matchLabel labelMatcher) reachability.Match {
 	c.ChargeWork(len(expression) * 8)
-	parser := calicoParser{meter: c, tokens: calicoToken.FindAllString(expression, maxCalicoTokens+1), matchLabel: matchLabel}
+	parser := calicoParser{
+		meter: c, acceptsJoinedWords: hasEnforcedPolicies(c), global: global, tokens: calicoToken.FindAllString(expression, maxCalicoTokens+1), matchLabel: matchLabel,
+	}
 	if len(parser.tokens) == 0 {
 		return reachability.Everything
 	}
@@ -75,6 +90,10 @@ func (p *calicoParser) acceptTokens(expected ...string) bool {
 		p.tokens = p.tokens[len(expected):]
 	}
 	return isNext
+}
+
+func (p *calicoParser) acceptWords(first, second string) bool {
+	return p.acceptTokens(first, second) || p.acceptsJoinedWords && p.acceptTokens(first+second)
 }
 
 func (p *calicoParser) requireToken(expected string) {
@@ -133,8 +152,8 @@ func (p *calicoParser) parseTerm() reachability.Match {
 		return p.parseUnion()
 	case p.acceptTokens("all", "(", ")"):
 		return reachability.Everything
-	case p.acceptTokens("global", "(", ")"): // It selects only what has no namespace.
-		return reachability.Match{}
+	case p.acceptTokens("global", "(", ")"):
+		return p.global
 	case p.acceptTokens("has", "("):
 		defer p.requireToken(")")
 		return p.matchLabel(p.readToken(), action.OperatorExists)
@@ -146,9 +165,9 @@ func (p *calicoParser) parseTerm() reachability.Match {
 		return p.matchLabel(key, action.OperatorNotIn, p.readString())
 	case p.acceptTokens("in"):
 		return p.matchLabel(key, action.OperatorIn, p.readSet()...)
-	case p.acceptTokens("not", "in"):
+	case p.acceptWords("not", "in"):
 		return p.matchLabel(key, action.OperatorNotIn, p.readSet()...)
-	case p.acceptTokens("contains"), p.acceptTokens("starts", "with"), p.acceptTokens("ends", "with"):
+	case p.acceptTokens("contains"), p.acceptWords("starts", "with"), p.acceptWords("ends", "with"):
 		// A value contains itself. No constraint states which other values do.
 		return p.matchLabel(key, action.OperatorIn, p.readString()).Or(p.meter, p.matchLabel(key, action.OperatorExists).And(p.meter, reachability.Unknown))
 	default:

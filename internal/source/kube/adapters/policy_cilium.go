@@ -18,11 +18,10 @@ import (
 
 // Cilium adds its allow rules to those of NetworkPolicies. Its deny rules override both, but not an admin policy.
 
-const (
-	ciliumGroup                = "cilium.io"
-	ciliumNamespaceKey         = "io.kubernetes.pod.namespace"
-	ciliumNamespaceLabelPrefix = "io.cilium.k8s.namespace.labels."
-)
+const ciliumGroup = "cilium.io"
+
+const ciliumSettingsGap = "Cilium is taken to enforce policies with its default settings, which are not read: policy-audit-mode, enable-policy and " +
+	"enable-k8s-networkpolicy can turn them off, and a ClusterNetworkPolicy is taken as enabled"
 
 var (
 	ciliumNodeKind = commit.NewCustomKind(ciliumGroup, "ciliumnodes")
@@ -34,6 +33,14 @@ type ciliumPolicy struct {
 	metav1.ObjectMeta `json:"metadata"`
 	Spec              *ciliumSpec  `json:"spec"`
 	Specs             []ciliumSpec `json:"specs"`
+	// Status has the result of the validation by Cilium's operator, which has the settings of its agents.
+	Status struct {
+		Conditions []struct {
+			Type    string `json:"type"`
+			Status  string `json:"status"`
+			Message string `json:"message"`
+		} `json:"conditions"`
+	} `json:"status"`
 }
 
 type ciliumSpec struct {
@@ -61,35 +68,40 @@ type ciliumRule struct {
 	ToCIDRSet     []ciliumCIDR           `json:"toCIDRSet"`
 	ToPorts       []ciliumPorts          `json:"toPorts"`
 	// These select no pod.
-	FromNodes  []any `json:"fromNodes"`
-	ToNodes    []any `json:"toNodes"`
-	FromGroups []any `json:"fromGroups"`
-	ToGroups   []any `json:"toGroups"`
-	ToFQDNs    []any `json:"toFQDNs"`
-	ICMPs      []any `json:"icmps"`
+	FromNodes  []metav1.LabelSelector `json:"fromNodes"`
+	ToNodes    []metav1.LabelSelector `json:"toNodes"`
+	FromGroups []any                  `json:"fromGroups"`
+	ToGroups   []any                  `json:"toGroups"`
+	ToFQDNs    []ciliumDomain         `json:"toFQDNs"`
+	ICMPs      []ciliumICMP           `json:"icmps"`
 	// These are not modelled.
 	ToServices   []any `json:"toServices"`
 	FromRequires []any `json:"fromRequires"`
 }
 
 type ciliumCIDR struct {
-	CIDR   string   `json:"cidr"`
-	Except []string `json:"except"`
+	CIDR          string                `json:"cidr"`
+	Except        []string              `json:"except"`
+	GroupName     string                `json:"cidrGroupRef"`
+	GroupSelector *metav1.LabelSelector `json:"cidrGroupSelector"`
 }
 
 type ciliumPorts struct {
 	Ports []ciliumPort `json:"ports"`
-	// Rules narrows the requests of an allowed connection, so only its validity matters.
+	// The other fields narrow the requests of an allowed connection, so only their validity matters.
 	Rules struct {
-		HTTP []any `json:"http"`
-		DNS  []any `json:"dns"`
+		HTTP []ciliumHTTP   `json:"http"`
+		DNS  []ciliumDomain `json:"dns"`
 	} `json:"rules"`
+	ServerNames    []string `json:"serverNames"`
+	TerminatingTLS any      `json:"terminatingTLS"`
+	Listener       any      `json:"listener"`
 }
 
 type ciliumPort struct {
-	Port     intstr.IntOrString `json:"port"`
-	EndPort  int64              `json:"endPort"`
-	Protocol string             `json:"protocol"`
+	Port     *intstr.IntOrString `json:"port"`
+	EndPort  int64               `json:"endPort"`
+	Protocol string              `json:"protocol"`
 }
 
 func init() {
@@ -99,6 +111,11 @@ func init() {
 	))
 	register(Adapter{Name: "address blocks under Cilium", Gate: orderedPoliciesGate, PartialRules: []api.Rule{api.RuleNetworkExposed}, Handlers: []Handler{
 		OnObject(ciliumNodeKind, func(c *Context, _ commit.Object) { ciliumNodes.Publish(c, "", struct{}{}) }),
+		OnCluster(func(c *Context) {
+			if isEnforcedByCilium(c) {
+				c.AddGap(ciliumSettingsGap)
+			}
+		}),
 	}})
 }
 
@@ -106,6 +123,10 @@ func init() {
 func isCiliumRunning(c *Context) bool {
 	return ciliumNodes.Has(c, "") || establishedDefinitions.Has(c, ciliumNodeKind.String()) && !c.State.IsReadable(ciliumNodeKind)
 }
+
+// isEnforcedByCilium reports whether Cilium's reading of the policies of Kubernetes applies. Call it only for a policy for which
+// that differs, so that the first CiliumNode evaluates no other.
+func isEnforcedByCilium(c *Context) bool { return hasEnforcedPolicies(c) && isCiliumRunning(c) }
 
 // matchCiliumBlock returns no pod, and states a gap if block is what an allow rule for ingress would match in Cilium's other mode.
 func matchCiliumBlock(c *Context, rule blockRule, block reachability.Match) reachability.Match {
@@ -120,8 +141,16 @@ func compileCiliumPolicy(c *Context, policy *ciliumPolicy) (policies []reachabil
 	if policy.Spec != nil {
 		specs = append(specs, *policy.Spec)
 	}
-	if slices.ContainsFunc(specs, func(spec ciliumSpec) bool { return spec.isRejected(policy.Namespace) }) {
-		c.AddObjectGap("Cilium rejects some policies, which are taken to have no effect, although its running agents keep an earlier valid version")
+	if hasEnforcedPolicies(c) {
+		c.AddGap(ciliumSettingsGap)
+	}
+	if slices.ContainsFunc(specs, func(spec ciliumSpec) bool {
+		if !hasEnforcedPolicies(c) {
+			return spec.isRejectedByRelease030(policy.Namespace)
+		}
+		return !newCiliumValidator(c, policy).isValidSpec(&spec)
+	}) {
+		c.AddObjectGap(ciliumRejectionGap)
 		return nil
 	}
 	for _, spec := range specs {
@@ -188,7 +217,9 @@ func (r *ciliumRule) compile(c *Context, rule blockRule) reachability.Rule {
 	if len(r.ICMPs) > 0 && len(r.ToPorts) == 0 {
 		return reachability.Rule{Verdict: rule.verdict}
 	}
-	ports := matchAnyOrAll(c, r.ToPorts, func(ports ciliumPorts) reachability.Match { return matchAny(c, ports.Ports, ciliumPort.matchPorts) })
+	ports := matchAnyOrAll(c, r.ToPorts, func(ports ciliumPorts) reachability.Match {
+		return matchAny(c, ports.Ports, func(port ciliumPort) reachability.Match { return port.matchPorts(c) })
+	})
 	return reachability.Rule{Verdict: rule.verdict, Match: peers.And(c, ports)}
 }
 
@@ -213,57 +244,29 @@ func hasEmptyList[Value any](lists ...[]Value) bool {
 	return slices.ContainsFunc(lists, func(list []Value) bool { return list != nil && len(list) == 0 })
 }
 
-func (p ciliumPort) matchPorts() reachability.Match {
+// formatPort returns the text of the port, or fallback if it is absent.
+func (p ciliumPort) formatPort(fallback string) string {
+	if p.Port == nil {
+		return fallback
+	}
+	return p.Port.String()
+}
+
+func (p ciliumPort) matchPorts(c *Context) reachability.Match {
 	if strings.EqualFold(p.Protocol, "ANY") {
 		p.Protocol = ""
 	}
-	number, err := strconv.ParseInt(p.Port.String(), 10, 32)
-	if err != nil && p.Port.StrVal != "" {
-		return reachability.MatchNamedPort(p.Protocol, p.Port.StrVal)
+	text := p.formatPort("")
+	number, err := strconv.ParseInt(text, 10, 32)
+	isNamed := err != nil && text != "" && p.Port.Type == intstr.String
+	if hasEnforcedPolicies(c) {
+		text = strings.ToLower(text)
+		number, isNamed, _ = parseCiliumPort(text)
+	}
+	if isNamed {
+		return reachability.MatchNamedPort(p.Protocol, text)
 	}
 	return reachability.MatchPorts(p.Protocol, number, p.EndPort)
-}
-
-// cutCiliumSource returns key without its source, and reports whether the labels of a pod have that source.
-func cutCiliumSource(key string) (name string, isPodLabel bool) {
-	source, name, hasSource := strings.Cut(key, ":")
-	if !hasSource {
-		return key, true
-	}
-	return name, source == "k8s" || source == "any"
-}
-
-// namesCiliumNamespace reports whether selector leaves the namespace of its policy.
-func namesCiliumNamespace(c *Context, selector *metav1.LabelSelector) (isNamed bool) {
-	matchRequirements(c, selector, func(key string, _ action.Operator, _ ...string) reachability.Match {
-		name, isPodLabel := cutCiliumSource(key)
-		isNamed = isNamed || isPodLabel && (name == ciliumNamespaceKey || strings.HasPrefix(name, ciliumNamespaceLabelPrefix))
-		return reachability.Everything
-	})
-	return isNamed
-}
-
-func matchCiliumEndpoints(c *Context, selector *metav1.LabelSelector, namespaceScope, podScope reachability.Scope) reachability.Match {
-	return matchRequirements(c, selector, func(key string, operator action.Operator, values ...string) reachability.Match {
-		name, isPodLabel := cutCiliumSource(key)
-		namespaceLabel, isNamespaceLabel := strings.CutPrefix(name, ciliumNamespaceLabelPrefix)
-		switch {
-		case !isPodLabel: // Such as reserved:host, which no pod has.
-			return reachability.MatchLabel(podScope, key, operator, values...).Bind(c, podScope, nil)
-		case name == ciliumNamespaceKey:
-			return matchNamespaceName(namespaceScope, operator, values)
-		case isNamespaceLabel:
-			return reachability.MatchLabel(namespaceScope, namespaceLabel, operator, values...)
-		case name == "io.cilium.k8s.policy.serviceaccount":
-			return matchPresentLabel(podScope, serviceAccountLabel, operator, values)
-		case name == "io.cilium.k8s.policy.cluster" && operator == action.OperatorExists:
-			return reachability.Everything
-		case name == "io.cilium.k8s.policy.cluster": // Only Cilium's configuration has the name of this cluster.
-			return reachability.Unknown
-		default:
-			return reachability.MatchLabel(podScope, name, operator, values...)
-		}
-	})
 }
 
 // matchNamespaceName matches a requirement on the name of a namespace, which it always has.

@@ -19,6 +19,7 @@ import (
 	slimnetworkingv1 "github.com/cilium/cilium/pkg/k8s/slim/k8s/api/networking/v1"
 	k8sutils "github.com/cilium/cilium/pkg/k8s/utils"
 	"github.com/cilium/cilium/pkg/labels"
+	"github.com/cilium/cilium/pkg/labelsfilter"
 	"github.com/cilium/cilium/pkg/option"
 	"github.com/cilium/cilium/pkg/policy"
 	policyapi "github.com/cilium/cilium/pkg/policy/api"
@@ -56,6 +57,7 @@ func main() {
 	option.Config.ClusterName, option.Config.EnableNonDefaultDenyPolicies, option.Config.EnableIPv4 = clusterName, true, true
 	option.Config.EnableL7Proxy, option.Config.EnableICMPRules = true, true
 	policyapi.InitEntities(clusterName)
+	exitOnError(labelsfilter.ParseLabelPrefixCfg(logger, nil, nil, ""))
 	policy.SetPolicyEnabled(option.DefaultEnforcement)
 	for decoder := json.NewDecoder(os.Stdin); decoder.More(); {
 		var r request
@@ -94,7 +96,8 @@ func newEngine(r *request) *engine {
 	e, identities := &engine{computed: map[int]*policy.EndpointPolicy{}}, identity.IdentityMap{}
 	for index, pod := range r.Pods {
 		podLabels := k8sutils.SanitizePodLabels(pod.Labels, r.Namespaces[pod.Namespace], pod.Spec.ServiceAccountName, clusterName)
-		added := identity.NewIdentity(identity.NumericIdentity(firstIdentity+index), labels.Map2Labels(podLabels, labels.LabelSourceK8s))
+		identityLabels, _ := labelsfilter.Filter(labels.Map2Labels(podLabels, labels.LabelSourceK8s))
+		added := identity.NewIdentity(identity.NumericIdentity(firstIdentity+index), identityLabels)
 		e.identities, identities[added.ID] = append(e.identities, added), added.LabelArray
 	}
 	e.repository = policy.NewPolicyRepository(logger, identities, nil, envoypolicy.NewEnvoyL7RulesTranslator(logger, nil), identitymanager.NewIDManager(logger), testpolicy.NewPolicyMetricsNoop())
@@ -116,12 +119,14 @@ func (e *engine) putPolicy(manifest []byte) (affected []int) {
 	case "ClusterNetworkPolicy":
 		entries, err = k8s.ParseClusterNetworkPolicy(logger, clusterName, decodeObject[policyv1alpha2.ClusterNetworkPolicy](manifest))
 	default:
-		// The API server stores a policy that the agent rejects, which then has no effect.
-		if rules, err := decodeObject[ciliumv2.CiliumNetworkPolicy](manifest).Parse(logger, clusterName); err == nil {
-			entries = policyutils.RulesToPolicyEntries(rules)
-		}
+		var rules policyapi.Rules
+		rules, err = decodeObject[ciliumv2.CiliumNetworkPolicy](manifest).Parse(logger, clusterName)
+		entries = policyutils.RulesToPolicyEntries(rules)
 	}
-	exitOnError(err)
+	// The API server stores a policy that the agent rejects, which then has no effect.
+	if err != nil {
+		return nil
+	}
 	identities, _, _ := e.repository.ReplaceByResource(entries, ipcachetypes.ResourceID(header.Kind+"/"+header.Namespace+"/"+header.Name))
 	for id := range identities.Members() {
 		affected = append(affected, int(id)-firstIdentity)

@@ -1,0 +1,5 @@
+package feature
+
+// EnforcedPolicies evaluates a network policy as Cilium or Calico enforces it: without the labels, addresses and whole policies that
+// the plug-in drops, and with all the syntax that it accepts.
+const EnforcedPolicies Gate = Release031
