@@ -43,14 +43,22 @@ type Alert struct {
 	OmittedEvidenceCount int `json:"omitted_evidence_count,omitempty"`
 	// OmittedEvidence has one item for each rule with such subjects.
 	OmittedEvidence []OmittedEvidence `json:"omitted_evidence,omitempty"`
-	// Tenants lists, sorted, the first MaxAlertTenants of the tenants that any subject affects, omitted ones too.
+	// Tenants lists, sorted, the tenants that any subject affects, omitted ones too.
 	Tenants []string `json:"tenants,omitempty"`
+	// HasCompleteLists is set if a list has at least MaxAlertTenants tenants or MaxListedNodes nodes, and none is truncated.
+	// Without it, a list of that length may omit the later names.
+	HasCompleteLists bool `json:"complete_lists,omitempty"`
 }
 
-// MaxAlertTenants bounds Alert.Tenants.
+// MaxAlertTenants is the length of a truncated list of tenants.
 const MaxAlertTenants = 1000
 
-// MayOmitTenant reports whether tenants, the sorted list of an alert or a finding, is full and ends before tenant.
+// MayOmitTenants reports whether a.Tenants may be truncated.
+func (a *Alert) MayOmitTenants() bool {
+	return !a.HasCompleteLists && len(a.Tenants) >= MaxAlertTenants
+}
+
+// MayOmitTenant reports whether tenants, a sorted list of an alert without HasCompleteLists, is full and ends before tenant.
 func MayOmitTenant(tenants []string, tenant string) bool {
 	return len(tenants) >= MaxAlertTenants && tenant > tenants[MaxAlertTenants-1]
 }
@@ -66,7 +74,7 @@ type OmittedEvidence struct {
 	Condition ConditionKey `json:"condition,omitempty"`
 	// Nodes has those of the nodes of the rule's subjects that its evidence does not name.
 	Nodes NodeList `json:"nodes,omitempty"`
-	// Tenants lists, sorted, the first MaxAlertTenants of the tenants that those subjects affect, and AffectsNoTenant is set
+	// Tenants lists, sorted, the tenants that those subjects affect, and AffectsNoTenant is set
 	// if there is none. An alert from before feature version 4 has neither.
 	Tenants         []string `json:"tenants,omitempty"`
 	AffectsNoTenant bool     `json:"affects_no_tenant,omitempty"`

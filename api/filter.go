@@ -11,7 +11,7 @@ import (
 type AlertFilter struct {
 	// Cluster without an epoch suffix matches every epoch of that cluster.
 	Cluster string
-	// Tenant matches the action's tenant and every tenant in the evidence. An alert that lists MaxAlertTenants matches any tenant.
+	// Tenant matches the action's tenant and every tenant in the evidence. An alert with Alert.MayOmitTenants matches any tenant.
 	Tenant string
 	Rule   Rule
 	Node   string
@@ -49,7 +49,7 @@ func (f *AlertFilter) Matches(alert *Alert) bool {
 		(f.Actor == "" || alert.Actor == f.Actor) &&
 		(f.Since.IsZero() || !alert.RaisedAt.Before(f.Since)) &&
 		(f.Until.IsZero() || alert.RaisedAt.Before(f.Until)) &&
-		(f.Tenant == "" || len(alert.Tenants) >= MaxAlertTenants || alert.ListsTenant(f.Tenant)) &&
+		(f.Tenant == "" || alert.MayOmitTenants() || alert.ListsTenant(f.Tenant)) &&
 		(f.Node == "" || alert.involvesNode(f.Node))
 }
 

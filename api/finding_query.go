@@ -23,6 +23,6 @@ type FindingLine struct {
 // Matches reports whether finding has the query's rule, tenant and node.
 func (q *FindingQuery) Matches(finding *Finding) bool {
 	return (q.Rule == "" || q.Rule == finding.Rule) &&
-		(q.Tenant == "" || q.Tenant == finding.Subject.Tenant || slices.Contains(finding.Tenants, q.Tenant) || MayOmitTenant(finding.Tenants, q.Tenant)) &&
-		(q.Node == "" || finding.involvesNode(q.Node))
+		(q.Tenant == "" || q.Tenant == finding.Subject.Tenant || slices.Contains(finding.Tenants, q.Tenant)) &&
+		(q.Node == "" || finding.involvesNode(q.Node, true))
 }

@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -137,7 +138,13 @@ func TestBinaryFormIsStable(t *testing.T) {
 	}
 	const expected = "030007613a31036102020372000000070a00000000000000000206036e00000000000000000000000362036300000000000103391000000200037000000003780004" +
 		"060800000000020012037a00000000000000000000000000000000000200000000000000000000000000000c00000000000000000000000003010001000003790001"
-	require.Equal(t, expected, hex.EncodeToString(encodeBinary(alerts)))
+	released := alertcodec.AppendBinary(nil, func(c alertcodec.Coder) {
+		alertcodec.VisitList(alertcodec.SkipOmittedTenants(c), &alerts, alertcodec.VisitAlert)
+	})
+	require.Equal(t, expected, hex.EncodeToString(released))
+	// From feature version 4, each alert ends with the flag complete_lists.
+	alerts[0].HasCompleteLists = true
+	require.Equal(t, strings.Replace(expected, "12037a", "12037a01", 1)+"00", hex.EncodeToString(encodeBinary(alerts)))
 }
 
 func TestBinaryReaderRefusesEveryTruncation(t *testing.T) {

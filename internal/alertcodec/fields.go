@@ -126,23 +126,26 @@ func VisitAlert(c Coder, alert *api.Alert) {
 	c.VisitText(optional("first_raised_in"), &alert.FirstRaisedIn)
 	visitList(c, required("evidence"), &alert.Evidence, VisitEvidence)
 	VisitInteger(c, optional("omitted_evidence_count"), &alert.OmittedEvidenceCount)
-	visitSubjectLists(c, alert.Evidence, &alert.OmittedEvidence, &alert.Tenants)
+	visitSubjectLists(c, alert.Evidence, &alert.OmittedEvidence, &alert.Tenants, &alert.HasCompleteLists)
 	c.endObject()
 }
 
 // VisitConditions visits the fields that an activation shares with an alert.
-func VisitConditions(c Coder, evidence *[]api.Evidence, omitted *[]api.OmittedEvidence, tenants *[]string) {
+func VisitConditions(c Coder, evidence *[]api.Evidence, omitted *[]api.OmittedEvidence, tenants *[]string, hasCompleteLists *bool) {
 	visitList(c, required("evidence"), evidence, VisitEvidence)
-	visitSubjectLists(c, *evidence, omitted, tenants)
+	visitSubjectLists(c, *evidence, omitted, tenants, hasCompleteLists)
 }
 
-func visitSubjectLists(c Coder, evidence []api.Evidence, omitted *[]api.OmittedEvidence, tenants *[]string) {
+func visitSubjectLists(c Coder, evidence []api.Evidence, omitted *[]api.OmittedEvidence, tenants *[]string, hasCompleteLists *bool) {
 	visitList(c, optional("omitted_evidence"), omitted, visitOmittedEvidence)
 	var key api.ConditionKey
 	if len(evidence) > 0 {
 		key = evidence[0].Condition
 	}
 	c.visitNames(optional("tenants"), tenants, key)
+	if _, isEarlierForm := c.(coderWithoutOmittedTenants); !isEarlierForm {
+		c.VisitFlag(optional("complete_lists"), hasCompleteLists)
+	}
 }
 
 func visitOmittedEvidence(c Coder, omitted *api.OmittedEvidence) {
@@ -161,6 +164,7 @@ func visitOmittedEvidence(c Coder, omitted *api.OmittedEvidence) {
 type coderWithoutOmittedTenants struct{ Coder }
 
 // SkipOmittedTenants returns a Coder for the binary form of feature version 3, in which omitted evidence has no tenants.
+// It also lacks complete_lists.
 func SkipOmittedTenants(c Coder) Coder { return coderWithoutOmittedTenants{c} }
 
 // minKeyedTenants is the length from which the tenants of evidence are written as a difference from the previous list.

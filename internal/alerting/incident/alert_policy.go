@@ -78,7 +78,7 @@ func (s *State) isAlertSilenced(alert *api.Alert, rule api.Rule) bool {
 	isSilenced := func(part *api.Alert) bool {
 		return slices.ContainsFunc(s.Silences, func(silence api.Silence) bool {
 			filter := api.AlertFilter{Cluster: silence.Cluster, Node: silence.Node, Since: silence.Created.At, Until: silence.End}
-			// filter.Tenant would match any alert whose list of tenants is full.
+			// filter.Tenant would match any alert whose list of tenants is truncated.
 			return cmp.Or(silence.Rule, rule) == rule && filter.Matches(part) && (silence.Tenant == "" || part.ListsTenant(silence.Tenant)) &&
 				isInSilenceScope(&silence, part.Cluster)
 		})

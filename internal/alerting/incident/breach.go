@@ -316,9 +316,7 @@ func (s *State) resolveIncident(tracked *Cluster, open *Record, resolution api.R
 	s.openCount--
 	s.unindexPage(open)
 	open.Incident = open.describe()
-	for _, unlisted := range open.members.rankMembers()[min(len(open.members.slots), maxListedSubjects):] {
-		open.addNodes(getSubjectNode(new(open.members.getSubject(unlisted))))
-	}
+	open.addMemberNodes(open.members.rankMembers()[min(len(open.members.slots), maxListedSubjects):])
 	open.members, open.tenantSet = memberList{}, nil
 	open.Resolution = resolution
 	if !open.RestoredAt.IsZero() {

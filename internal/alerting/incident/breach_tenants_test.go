@@ -114,13 +114,3 @@ func TestOwnerFindsIntruderByNodeAndForeignWriteByTenant(t *testing.T) {
 		require.Equal(t, finding.Rule == api.RuleDedicatedResource, (&api.FindingQuery{IncidentFilter: api.IncidentFilter{Node: "n1"}}).Matches(&selected))
 	}
 }
-
-func TestOpenBugFindingOfASeizedNamespaceLacksItsFormerOwner(t *testing.T) {
-	c := newLedgerCell(t)
-	c.send(formatNamespace("acme"))
-	require.Contains(t, c.sendViolation(`"tenant":"globex","put_namespace":{"name":"acme","tenant":"globex"}`).Tenants, "acme")
-	findings, _ := c.ledger.ListFindings(ledger.FindingQuery{Rule: api.RuleCrossTenantWrite})
-	require.Len(t, findings, 1)
-	require.NotContains(t, findings[0].Tenants, "acme", "the bug is fixed: remove its known issue")
-	t.Skip("expected failure: the ledger does not store the owner before a foreign write of a namespace")
-}

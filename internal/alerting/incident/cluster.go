@@ -210,6 +210,9 @@ func (c *Cluster) forgetEndedConditions(restored *Record) {
 // mergeRecord adds the subjects, tenants and alerts of added, which no cluster holds, to target, which c holds.
 func (c *Cluster) mergeRecord(target, added *Record, names nameTable) {
 	c.isChanged = true
+	if added.HasCompleteLists && !target.Nodes.IsFull() || !added.HasCompleteLists && added.Nodes.IsFull() {
+		target.HasCompleteLists = added.HasCompleteLists
+	}
 	hasEnded := func(slot *memberSlot) bool { return !slot.isActive }
 	if len(target.members.slots) >= maxMembers && target.members.countSlots(hasEnded) > 0 {
 		c.removeMembers(target, hasEnded)

@@ -30,6 +30,8 @@ type Record struct {
 	Members []Member `json:"members,omitempty"`
 	// Nodes has the nodes of the subjects that Members or Subjects does not name. It is replaced, never modified.
 	Nodes api.NodeList `json:"nodes,omitempty"`
+	// HasCompleteLists lifts the bounds of Nodes and Tenants. Without it, a full Nodes matches every node.
+	HasCompleteLists bool `json:"complete_lists,omitempty"`
 	// Cause is set in a summary of existing conditions.
 	Cause string `json:"cause,omitempty"`
 	// Timer is set until the record opens.
@@ -184,13 +186,32 @@ func (r *Record) listEvents() []uint64 {
 func (r *Record) addNodes(nodes ...string) {
 	var missing []string
 	for _, node := range nodes {
-		if node != "" && !r.Nodes.Matches(node) {
+		if node != "" && !r.matchesUnlistedNode(node) {
 			missing = append(missing, strings.Clone(node)) // A node can share the memory of r.members.text.
 		}
 	}
-	if len(missing) > 0 {
+	if len(missing) > 0 && r.HasCompleteLists {
+		r.Nodes = mergeSorted(r.Nodes, api.NewCompleteNodeList(missing))
+	} else if len(missing) > 0 {
 		r.Nodes = api.NewNodeList(slices.Concat(r.Nodes, missing))
 	}
+}
+
+func (r *Record) matchesUnlistedNode(node string) bool {
+	return r.Nodes.Contains(node) || !r.HasCompleteLists && r.Nodes.IsFull()
+}
+
+// addMemberNodes adds the nodes of the members at indexes.
+func (r *Record) addMemberNodes(indexes []int) {
+	var nodes []string
+	for _, index := range indexes {
+		if node := getSubjectNode(new(r.members.getSubject(index))); r.HasCompleteLists {
+			nodes = append(nodes, node)
+		} else {
+			r.addNodes(node) // A truncated list has the first that were added, not the first by name.
+		}
+	}
+	r.addNodes(nodes...)
 }
 
 func getSubjectNode(subject *api.IncidentSubject) string {
@@ -235,7 +256,7 @@ func (r *Record) updateTimer(at instant) {
 
 // matchesFilter reports whether one of the record's subjects matches.
 func (r *Record) matchesFilter(filter *api.IncidentFilter) bool {
-	if filter.Node != "" && r.Nodes.Matches(filter.Node) {
+	if filter.Node != "" && r.matchesUnlistedNode(filter.Node) {
 		filter = new(*filter)
 		filter.Node = ""
 	}

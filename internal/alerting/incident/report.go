@@ -41,6 +41,7 @@ func newActivationReport(epoch string, activation *ledger.Activation) report {
 	return report{Alert: &api.Alert{
 		Cluster: epoch, Version: activation.Version, Time: activation.Time, Severity: activation.Severity,
 		Evidence: activation.Evidence, OmittedEvidence: activation.OmittedEvidence, Tenants: activation.Tenants,
+		HasCompleteLists: activation.HasCompleteLists,
 	}, cause: activation.Cause}
 }
 
@@ -204,6 +205,7 @@ func (s *State) newBreach(reported report, name api.Rule) breach {
 		Cluster: reported.Cluster, Rule: name, Actor: reported.Actor, Severity: severity,
 		FirstAlertID: reported.ID, LastAlertID: reported.ID, UpdatedAt: s.Time,
 	}}
+	record.HasCompleteLists = s.hasFeature(feature.CompleteLists) && !reported.MayOmitNodes()
 	if reported.ID != "" {
 		record.AlertCount = 1
 	}

@@ -6,7 +6,7 @@ import (
 )
 
 const (
-	// maxTenants bounds the tenants of a record. The alerts name the rest.
+	// maxTenants bounds the tenants of a record without HasCompleteLists, such as a group. The alerts name the rest.
 	maxTenants = 10_000
 	// minIndexedTenants is the number of tenants from which a record that a cluster holds keeps a set of them.
 	minIndexedTenants = 64
@@ -58,7 +58,7 @@ func (r *Record) AddTenants(tenants []string) { r.addTenants(tenants, nil) }
 
 // addTenants takes the names of a cell if a cluster holds r, and otherwise nil.
 func (r *Record) addTenants(tenants []string, names nameTable) {
-	if len(r.Tenants) >= maxTenants || len(tenants) == 0 || len(tenants) == len(r.Tenants) && &tenants[0] == &r.Tenants[0] {
+	if len(r.Tenants) >= maxTenants && !r.HasCompleteLists || len(tenants) == 0 || len(tenants) == len(r.Tenants) && &tenants[0] == &r.Tenants[0] {
 		return
 	}
 	if len(r.Tenants) == 0 && names == nil && isStrictlySorted(tenants) {

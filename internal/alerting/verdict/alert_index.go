@@ -81,7 +81,7 @@ func (t term) findBitmap(decoder *codec.Decoder) (bitmap uint64) {
 // anyNodeTerm selects the alerts that match every node.
 var anyNodeTerm = term{fieldAnyNode, "*"}
 
-// anyTenantTerm selects the alerts whose list of tenants is full, which match every tenant.
+// anyTenantTerm selects the alerts whose list of tenants may be truncated, which match every tenant.
 var anyTenantTerm = term{fieldAnyTenant, "*"}
 
 // appendTerm appends field and value, unless value is empty.
@@ -99,8 +99,8 @@ func appendTerms(terms []byte, field byte, values ...string) []byte {
 	return terms
 }
 
-func appendNodeTerms(terms []byte, nodes api.NodeList) []byte {
-	if nodes.IsFull() {
+func appendNodeTerms(terms []byte, nodes api.NodeList, isComplete bool) []byte {
+	if !isComplete && nodes.IsFull() {
 		return appendTerm(terms, anyNodeTerm.field, anyNodeTerm.value)
 	}
 	return appendTerms(terms, fieldNode, nodes...)
@@ -111,18 +111,18 @@ func appendAlertTerms(terms []byte, alert *api.Alert) []byte {
 	baseName, _ := action.SplitEpoch(alert.Cluster)
 	terms = appendTerm(appendTerms(terms, fieldCluster, alert.Cluster, baseName), fieldActor, alert.Actor)
 	terms = appendTerms(appendTerm(terms, fieldTenant, alert.Tenant), fieldTenant, alert.Tenants...)
-	if len(alert.Tenants) >= api.MaxAlertTenants {
+	if alert.MayOmitTenants() {
 		terms = appendTerm(terms, anyTenantTerm.field, anyTenantTerm.value)
 	}
 	for _, rule := range alert.Rules {
 		terms = appendTerm(terms, fieldRule, string(rule))
 	}
 	for _, omitted := range alert.OmittedEvidence {
-		terms = appendNodeTerms(terms, omitted.Nodes)
+		terms = appendNodeTerms(terms, omitted.Nodes, alert.HasCompleteLists)
 	}
 	for index := range alert.Evidence {
 		evidence := &alert.Evidence[index]
-		terms = appendTerms(appendNodeTerms(terms, evidence.Nodes), fieldNode, evidence.Node, evidence.Subject.GetNode())
+		terms = appendTerms(appendNodeTerms(terms, evidence.Nodes, alert.HasCompleteLists), fieldNode, evidence.Node, evidence.Subject.GetNode())
 		terms = appendTerms(appendTerm(terms, fieldTenant, evidence.Subject.Tenant), fieldTenant, evidence.Tenants...)
 	}
 	return terms

@@ -20,20 +20,21 @@ func (s *Scope) SelectAlert(alert api.Alert) (api.Alert, bool) {
 	selected := api.Alert{
 		Seq: alert.Seq, Generation: alert.Generation, ID: alert.ID, Cluster: alert.Cluster, Version: alert.Version, Severity: alert.Severity,
 		Time: alert.Time, RaisedAt: alert.RaisedAt, Kind: alert.Kind, FirstSnapshot: alert.FirstSnapshot, FirstRaisedIn: alert.FirstRaisedIn,
+		HasCompleteLists: alert.HasCompleteLists,
 	}
 	if s.CoversTenant(alert.Tenant) {
 		selected.Tenant = alert.Tenant
 	}
-	alert.Tenants = s.addOmittedTenants(alert.Tenants)
+	alert.Tenants = s.addOmittedTenants(&alert, alert.Tenants)
 	tenants := append(slices.Clone(alert.Tenants), alert.Tenant)
 	for _, evidence := range alert.Evidence {
-		evidence.Tenants = s.addOmittedTenants(evidence.Tenants)
+		evidence.Tenants = s.addOmittedTenants(&alert, evidence.Tenants)
 		if reduced := s.reduceEvidence(evidence, alert.Tenant); len(reduced.Tenants) > 0 || selected.Tenant != "" {
 			selected.Evidence, tenants = append(selected.Evidence, reduced), append(tenants, reduced.Tenants...)
 		}
 	}
 	for _, omitted := range alert.OmittedEvidence {
-		reduced := s.reduceEvidence(api.Evidence{Rule: omitted.Rule, Tenants: s.addOmittedTenants(omitted.Tenants)}, "")
+		reduced := s.reduceEvidence(api.Evidence{Rule: omitted.Rule, Tenants: s.addOmittedTenants(&alert, omitted.Tenants)}, "")
 		if _, hasOthers := s.selectTenants(omitted.Tenants); !hasOthers {
 			reduced.Nodes = omitted.Nodes
 		}
@@ -56,9 +57,9 @@ func (s *Scope) SelectAlert(alert api.Alert) (api.Alert, bool) {
 	return selected, true
 }
 
-// addOmittedTenants returns listed plus the covered tenants that it may omit, which must not read its record as absent.
-func (s *Scope) addOmittedTenants(listed []string) []string {
-	if len(listed) < api.MaxAlertTenants {
+// addOmittedTenants returns listed, a list of alert, plus the covered tenants that it may omit, which must not read its record as absent.
+func (s *Scope) addOmittedTenants(alert *api.Alert, listed []string) []string {
+	if alert.HasCompleteLists || len(listed) < api.MaxAlertTenants {
 		return listed
 	}
 	return slices.Concat(listed, selectItems(s.Tenants, func(own string) (string, bool) { return own, api.MayOmitTenant(listed, own) }))
@@ -103,7 +104,6 @@ func (s *Scope) SelectFinding(finding api.Finding) (api.Finding, bool) {
 	if !s.HasTenants() || finding.Rule == api.IncidentLedgerStopped {
 		return finding, s.CoversCluster(finding.Cluster)
 	}
-	finding.Tenants = s.addOmittedTenants(finding.Tenants)
 	selected := api.Finding{
 		Cluster: finding.Cluster, Version: finding.Version, Severity: finding.Severity, Excepted: finding.Excepted,
 		Evidence: s.reduceEvidence(finding.Evidence, ""),

@@ -268,15 +268,15 @@ func TestTenantAfterTheListedOnesSeesTheAlert(t *testing.T) {
 	}
 }
 
-func TestOpenBugTenantAfterTheListedOnesIsNotKnown(t *testing.T) {
+func TestTenantFiltersAreExactForAnAlertWithManyTenants(t *testing.T) {
 	f := startScopedFleet(t)
 	f.overcommitCrowdedNode(t)
-	const message = "the bug is fixed: remove its known issue"
-	f.waitForReply(t, "admin", "GET /v1/incidents?cluster=eu-2", "node-overcommit")
-	f.waitForReply(t, "acme", "GET /v1/alerts?cluster=eu-2", "node-overcommit")
-	require.Contains(t, f.sendRequest("absent", "GET /v1/alerts?cluster=eu-2").body, "node-overcommit", message)
-	require.NotContains(t, f.sendRequest("acme", "GET /v1/incidents?cluster=eu-2").body, "node-overcommit", message)
-	t.Skip("expected failure: the alert lists only the first api.MaxAlertTenants tenants")
+	for _, path := range []string{"GET /v1/alerts", "GET /v1/incidents", "GET /v1/findings", "GET /v1/fleet/alerts"} {
+		f.waitForReply(t, "acme", path+"?cluster=eu-2", "node-overcommit")
+		f.waitForReply(t, "admin", path+"?cluster=eu-2&tenant=acme", "node-overcommit")
+		require.NotContains(t, f.sendRequest("absent", path+"?cluster=eu-2").body, "node-overcommit", path)
+		require.NotContains(t, f.sendRequest("admin", path+"?cluster=eu-2&tenant=zeta").body, "node-overcommit", path)
+	}
 }
 
 func TestScopedStatusCountsRemoteClusters(t *testing.T) {

@@ -54,7 +54,7 @@ func TestOpenBugMistypedFilters(t *testing.T) {
 	t.Skip("expected failure: an unknown pool gets no warning, and an unknown rule no page")
 }
 
-func TestOpenBugLargeStormMatchesEveryNode(t *testing.T) {
+func TestLargeStormMatchesOnlyItsNodes(t *testing.T) {
 	s := startServer(t, Options{})
 	var nodes, binds []string
 	for index := range 1290 {
@@ -64,6 +64,8 @@ func TestOpenBugLargeStormMatchesEveryNode(t *testing.T) {
 	for index, changes := range [][]string{nodes, binds} {
 		s.checkActions(t, fmt.Sprintf(`{"cluster":"eu-1","version":%d,"transaction":{"changes":[%s]}}`, index+1, strings.Join(changes, ",")))
 	}
-	waitForViewText(t, s, "/v1/incidents?cluster=eu-1&node=healthy", "eu-1:2:node-overcommit")
-	t.Skip("expected failure: the filter selects an incident that does not involve the node")
+	for _, path := range []string{"/v1/incidents", "/v1/alerts", "/v1/findings"} {
+		waitForViewText(t, s, path+"?cluster=eu-1&node=n999", "node-overcommit")
+		require.NotContains(t, s.sendRequest("GET "+path+"?cluster=eu-1&node=healthy", nil).body, "node-overcommit")
+	}
 }

@@ -66,7 +66,7 @@ func visitActivation(c alertcodec.Coder, activation *ledger.Activation) {
 	c.VisitTime(noField, &activation.Time)
 	c.VisitText(noField, (*string)(&activation.Cause))
 	c.VisitText(noField, (*string)(&activation.Severity))
-	alertcodec.VisitConditions(c, &activation.Evidence, &activation.OmittedEvidence, &activation.Tenants)
+	alertcodec.VisitConditions(c, &activation.Evidence, &activation.OmittedEvidence, &activation.Tenants, &activation.HasCompleteLists)
 }
 
 func visitCleared(c alertcodec.Coder, cleared *ledger.Cleared) {

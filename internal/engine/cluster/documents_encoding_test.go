@@ -19,10 +19,12 @@ func removeOmittedTenants(documents *cluster.Documents) {
 			items[index].Tenants, items[index].AffectsNoTenant = nil, false
 		}
 	}
-	for _, alert := range documents.Alerts {
+	for index, alert := range documents.Alerts {
+		documents.Alerts[index].HasCompleteLists = false
 		clearTenants(alert.OmittedEvidence)
 	}
-	for _, activation := range documents.Activations {
+	for index, activation := range documents.Activations {
+		documents.Activations[index].HasCompleteLists = false
 		clearTenants(activation.OmittedEvidence)
 	}
 }

@@ -21,10 +21,10 @@ func weighConditions(evidence []api.Evidence, omitted []api.OmittedEvidence, ten
 		return weight
 	}
 	for index := range evidence {
-		weight += measureStrings(evidence[index].Tenants...)
+		weight += measureStrings(evidence[index].Tenants...) + measureStrings(evidence[index].Nodes...)
 	}
 	for index := range omitted {
-		weight += measureStrings(omitted[index].Tenants...)
+		weight += measureStrings(omitted[index].Tenants...) + measureStrings(omitted[index].Nodes...)
 	}
 	return weight
 }

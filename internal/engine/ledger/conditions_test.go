@@ -80,7 +80,7 @@ func TestAlertNamesEveryTenantOfACounter(t *testing.T) {
 		for index := tenantCount; index > 0; index-- {
 			alert = bindTenant(index)
 		}
-		expected := tenants[:min(tenantCount, api.MaxAlertTenants)]
+		expected := slices.Clone(tenants)
 		require.Equal(t, expected, alert.Tenants)
 		for _, tenant := range expected {
 			require.True(t, (&api.AlertFilter{Tenant: tenant}).Matches(&alert))
@@ -89,7 +89,7 @@ func TestAlertNamesEveryTenantOfACounter(t *testing.T) {
 		s.requireSafe(`"unbind":{"pod":"tenant-0002"}`)
 		tenants = slices.Delete(tenants, 1, 2)
 		alert = bindTenant(0)
-		require.Equal(t, tenants[:min(tenantCount, api.MaxAlertTenants)], alert.Tenants)
+		require.Equal(t, tenants, alert.Tenants)
 	}
 }
 

@@ -35,7 +35,7 @@ func TestNodeFilterMatchesEveryNodeOfAnAction(t *testing.T) {
 				for index := range nodeCount {
 					require.True(t, (&api.AlertFilter{Node: fmt.Sprint("node", index)}).Matches(&alert), index)
 				}
-				require.Equal(t, nodeCount >= api.MaxListedNodes, (&api.AlertFilter{Node: "other"}).Matches(&alert))
+				require.False(t, (&api.AlertFilter{Node: "other"}).Matches(&alert))
 			})
 		}
 	}

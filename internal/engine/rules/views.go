@@ -15,13 +15,13 @@ type View interface {
 	// GetSubject returns every field that identifies the subject. A rule keeps its SubjectFields.
 	GetSubject() api.Subject
 	// AppendTenants appends the tenants that a violation affects, besides that of the subject. It may append "",
-	// repeat a tenant, and stop after the first api.MaxAlertTenants in name order.
+	// and repeat a tenant.
 	AppendTenants(tenants []string) []string
 }
 
 // SortedTenantsView is a View that has the result of AppendTenants in a list that many alerts can share.
 type SortedTenantsView interface {
-	// ListSortedTenants returns the first api.MaxAlertTenants of the distinct non-empty names in order. The list and its
+	// ListSortedTenants returns the distinct non-empty names in order. The list and its
 	// strings are in the Go heap and immutable.
 	ListSortedTenants() []string
 }

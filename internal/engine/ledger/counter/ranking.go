@@ -5,7 +5,6 @@ import (
 	"slices"
 	"strings"
 
-	"github.com/to-harbor/plimsoll/api"
 	"github.com/to-harbor/plimsoll/internal/base/offheap"
 	"github.com/to-harbor/plimsoll/internal/engine/ledger/amount"
 	"github.com/to-harbor/plimsoll/internal/engine/ledger/batch"
@@ -131,9 +130,7 @@ func (r *ranking) countTenant(source Source, tenant uint32, delta int32) {
 		r.tenants[index].count += delta
 		return
 	}
-	if index <= api.MaxAlertTenants { // One of the first may be the empty name.
-		r.names = nil
-	}
+	r.names = nil
 }
 
 // listNames returns the cached result of ranked.buildNames. r is nil if the scope of ranked keeps no rankings.
@@ -151,13 +148,13 @@ func (r *rankings) listNames(ranked *ranking, source Source) []string {
 	return ranked.names
 }
 
-// buildNames returns the first api.MaxAlertTenants non-empty names of the tenants, and never nil.
+// buildNames returns the non-empty names of the tenants, and never nil.
 func (r *ranking) buildNames(source Source) []string {
 	named := r.tenants
 	if len(named) > 0 && source.GetTenantName(named[0].tenant) == "" {
 		named = named[1:]
 	}
-	names := make([]string, min(len(named), api.MaxAlertTenants))
+	names := make([]string, len(named))
 	for index := range names {
 		names[index] = source.GetTenantName(named[index].tenant)
 	}

@@ -54,4 +54,5 @@ const (
 	TagInheritedCharge
 	TagProvisionalPool
 	TagWithdrawnLimits
+	TagSeizedNamespace
 )

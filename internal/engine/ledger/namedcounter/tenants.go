@@ -7,7 +7,6 @@ import (
 	"strings"
 
 	"github.com/to-harbor/plimsoll/action"
-	"github.com/to-harbor/plimsoll/api"
 	"github.com/to-harbor/plimsoll/internal/engine/ledger/store"
 )
 
@@ -40,7 +39,7 @@ func (s *Set) appendTenants(tenants []string, target handle, resource string) []
 		index = s.buildTenantIndex(target)
 		store.Put(&s.tenantIndexes, target, index)
 	}
-	for _, counted := range index[resource][:min(len(index[resource]), api.MaxAlertTenants)] {
+	for _, counted := range index[resource] {
 		tenants = append(tenants, counted.name)
 	}
 	return tenants

@@ -8,6 +8,7 @@ import (
 
 	"github.com/to-harbor/plimsoll/action"
 	"github.com/to-harbor/plimsoll/api"
+	"github.com/to-harbor/plimsoll/internal/base/feature"
 	"github.com/to-harbor/plimsoll/internal/engine/ledger/batch"
 	"github.com/to-harbor/plimsoll/internal/engine/ledger/uint128"
 	"github.com/to-harbor/plimsoll/internal/engine/rules"
@@ -85,7 +86,7 @@ func (v *subjectView) AppendTenants(tenants []string) []string {
 	for record := range v.set.userLinks.All(v.getCounter().users) {
 		tenants = append(tenants, strings.Clone(v.set.getVolumeUser(record).tenant))
 		userCount++
-		if userCount == api.MaxAlertTenants {
+		if userCount == api.MaxAlertTenants && !v.set.context.Settings.Has(feature.CompleteLists) {
 			break
 		}
 	}

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/to-harbor/plimsoll/api"
+	"github.com/to-harbor/plimsoll/internal/base/feature"
 	"github.com/to-harbor/plimsoll/internal/base/invariants"
 	"github.com/to-harbor/plimsoll/internal/base/offheap"
 	"github.com/to-harbor/plimsoll/internal/engine/ledger/batch"
@@ -49,6 +50,7 @@ func (w *Worker) addEntry(ref batch.RecordRef) {
 	}
 	slot := target.linkEntry(w.context.Heap, ref, deviceIndex)
 	*entry.GetOwnerSlot() = slot
+	w.countDeviceTenant(member{poolIndex, deviceIndex}, slot, 1)
 	w.touchEntry(poolIndex, slot)
 	if !target.tenant.IsEmpty() {
 		w.countMember(getPoolScope(poolIndex), slot, 1)
@@ -163,6 +165,7 @@ func (w *Worker) removeEntry(ref batch.RecordRef) {
 		w.releaseHold(poolIndex, slot)
 	}
 	w.touchDevice(poolIndex, entry.device, target.devices.Get(entry.device))
+	w.countDeviceTenant(member{poolIndex, entry.device}, slot, -1)
 	target.unlinkEntry(slot)
 }
 
@@ -204,6 +207,7 @@ func (w *Worker) replaceEntry(ref batch.RecordRef) {
 	if entry.state == entryAdmin {
 		return
 	}
+	delete(*w.getDeviceTenants(poolIndex), member{poolIndex, entry.device})
 	// The claim had no tenant, so it was in no occupancy.
 	if !target.tenant.IsEmpty() {
 		w.countMember(getPoolScope(poolIndex), slot, 1)
@@ -306,12 +310,18 @@ func (v *deviceView) GetSubject() api.Subject {
 	return v.state.getSubject(getDeviceScope(v.pool, v.index))
 }
 
-// AppendTenants reads only the oldest holds and the newest, so that many conflicts on one device stay linear.
 func (v *deviceView) AppendNodes(nodes []string, _ *rules.Rule) []string {
 	return append(nodes, v.state.pools[v.pool].node.String())
 }
 
+// AppendTenants visits a bounded number of entries, so that many conflicts on one device stay linear.
 func (v *deviceView) AppendTenants(tenants []string) []string {
+	if v.device.entryCount >= minIndexedEntries && v.state.context.Settings.Has(feature.CompleteLists) {
+		for index := range v.state.indexDeviceTenants(v.member) {
+			tenants = append(tenants, v.state.directory.GetTenantName(index))
+		}
+		return tenants
+	}
 	// appended drops most repetitions, which the caller would have to sort. It starts with router.NoTenant, which has no name.
 	var appended [256]uint32
 	count := 0

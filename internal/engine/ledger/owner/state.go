@@ -43,6 +43,8 @@ type shard struct {
 	foreignWrites map[counter.Scope]foreignWrite
 	// uncheckedPods has the resources that a bind has raised for each pod on an unknown node, until that publishes them.
 	uncheckedPods map[store.Handle]nameList
+	// deviceTenants caches indexDeviceTenants. No result depends on whether it has a device.
+	deviceTenants map[member]tenantCounts
 	_             cpu.CacheLinePad
 }
 

@@ -45,7 +45,7 @@ func Answer[V rules.View](query *Query, checks rules.Checks[V], view V) bool {
 	if evidence != nil {
 		check.Describe(view, evidence)
 		if query.onsets == nil {
-			evidence.Tenants = limitTenants(view.AppendTenants(evidence.Tenants)) // A finding has no other list of tenants.
+			evidence.Tenants = sortTenants(view.AppendTenants(evidence.Tenants)) // A finding has no other list of tenants.
 		}
 		if query.listsAllHolders {
 			if charged, isCharged := any(view).(rules.ChargedView); isCharged {

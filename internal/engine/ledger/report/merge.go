@@ -326,6 +326,7 @@ func (s *step) combineSummaries(summaries []*summary) (combined Activation, text
 		combined.Tenants = tenants.listDetached(s.tenantLists, condition)
 		tenants.release()
 	}
+	combined.boundLists(s.context.Settings.Has(feature.CompleteLists))
 	DetachEvidence(combined.Evidence, nil)
 	if summaryIndex >= 0 {
 		text = combined.Evidence[summaryIndex].Summary
@@ -336,20 +337,21 @@ func (s *step) combineSummaries(summaries []*summary) (combined Activation, text
 func (s *step) addAlert(source *action.Action, header Header, violations []*summary) {
 	combined, text := s.combineSummaries(violations)
 	alert := api.Alert{
-		ID:              action.FormatID(header.Cluster, source.Version),
-		Cluster:         header.Cluster,
-		Version:         source.Version,
-		Severity:        combined.Severity,
-		Summary:         text,
-		Time:            s.time,
-		Actor:           strings.Clone(source.Actor),
-		ActorInferred:   source.ActorInferred,
-		Tenant:          strings.Clone(source.Tenant),
-		Kind:            source.Body.Kind().String(),
-		FirstSnapshot:   s.context.Purpose == batch.Snapshot && !header.IsAttached,
-		Evidence:        combined.Evidence,
-		OmittedEvidence: combined.OmittedEvidence,
-		Tenants:         combined.Tenants,
+		ID:               action.FormatID(header.Cluster, source.Version),
+		Cluster:          header.Cluster,
+		Version:          source.Version,
+		Severity:         combined.Severity,
+		Summary:          text,
+		Time:             s.time,
+		Actor:            strings.Clone(source.Actor),
+		ActorInferred:    source.ActorInferred,
+		Tenant:           strings.Clone(source.Tenant),
+		Kind:             source.Body.Kind().String(),
+		FirstSnapshot:    s.context.Purpose == batch.Snapshot && !header.IsAttached,
+		Evidence:         combined.Evidence,
+		OmittedEvidence:  combined.OmittedEvidence,
+		Tenants:          combined.Tenants,
+		HasCompleteLists: combined.HasCompleteLists,
 	}
 	for _, violated := range violations {
 		alert.Rules = append(alert.Rules, violated.rule.Name)

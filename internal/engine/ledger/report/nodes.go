@@ -19,16 +19,17 @@ func appendNodes(nodes []string, rule *rules.Rule, view rules.View, evidence *ap
 	}
 	start := len(nodes)
 	if nodes = located.AppendNodes(nodes, rule); len(nodes)-start > 1 {
-		if own := api.NewNodeList(nodes[start:]); len(own) > 1 {
+		if own := api.NewCompleteNodeList(nodes[start:]); len(own) > 1 {
 			evidence.Nodes = detachNodes(own)
 		}
 	}
 	return nodes
 }
 
-// listOmittedNodes returns the nodes of the subjects that have no evidence. A full list keeps those of the others too.
+// listOmittedNodes returns the nodes of the subjects that have no evidence. A full list keeps those of the others too,
+// so that it is still full if it is truncated.
 func (s *summary) listOmittedNodes() api.NodeList {
-	nodes := api.NewNodeList(s.nodes)
+	nodes := api.NewCompleteNodeList(s.nodes)
 	if !nodes.IsFull() {
 		nodes = api.NewNodeList(slices.DeleteFunc(nodes, func(node string) bool {
 			return slices.ContainsFunc(s.evidence, func(evidence api.Evidence) bool { return evidence.Node == node || evidence.Subject.GetNode() == node })

@@ -26,10 +26,11 @@ type Activation struct {
 	Time  time.Time `json:"time,omitzero"`
 	Cause Cause     `json:"cause"`
 	// The other fields are as in api.Alert.
-	Severity        api.Severity          `json:"severity"`
-	Evidence        []api.Evidence        `json:"evidence"`
-	OmittedEvidence []api.OmittedEvidence `json:"omitted_evidence,omitempty"`
-	Tenants         []string              `json:"tenants,omitempty"`
+	Severity         api.Severity          `json:"severity"`
+	Evidence         []api.Evidence        `json:"evidence"`
+	OmittedEvidence  []api.OmittedEvidence `json:"omitted_evidence,omitempty"`
+	Tenants          []string              `json:"tenants,omitempty"`
+	HasCompleteLists bool                  `json:"complete_lists,omitempty"`
 }
 
 // Cause says why conditions became active without an alert.

@@ -28,6 +28,8 @@ type summary struct {
 	// omittedTenants has those of the other subjects. It is nil until the first of them.
 	omittedTenants *tenantBuffer
 	nodes          []string
+	// compactedNodeCount is the length of nodes after its repetitions were last removed.
+	compactedNodeCount int
 }
 
 // summaryPool has the summaries that a Reporter has reset, with the memory of their lists.
@@ -76,8 +78,9 @@ func (s *summary) addSubject(subject api.Subject, view rules.View) *api.Evidence
 	s.addCount(s.rule.GetConditionRule(&subject), 1)
 	tenants := newTenantBuffer(subject.Tenant, view)
 	evidence := newEvidence(s.rule, subject)
-	if s.nodes = appendNodes(s.nodes, s.rule, view, &evidence); len(s.nodes) > 4*api.MaxListedNodes {
-		s.nodes = api.NewNodeList(s.nodes)
+	if s.nodes = appendNodes(s.nodes, s.rule, view, &evidence); len(s.nodes) > minCompactedNames+2*s.compactedNodeCount {
+		s.nodes = api.NewCompleteNodeList(s.nodes)
+		s.compactedNodeCount = len(s.nodes)
 	}
 	return s.insertEvidence(evidence, tenants)
 }

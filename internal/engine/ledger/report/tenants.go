@@ -48,11 +48,6 @@ func sortTenants(names []string) []string {
 	return names
 }
 
-func limitTenants(names []string) []string {
-	names = sortTenants(names)
-	return names[:min(len(names), api.MaxAlertTenants)]
-}
-
 // collectTenants adds the tenants of the subject and the holders to Evidence.Tenants.
 func collectTenants(evidence *api.Evidence) {
 	tenants := append(slices.Grow(evidence.Tenants, len(evidence.Holders)+1), evidence.Subject.Tenant)
@@ -67,7 +62,12 @@ type tenantBuffer struct {
 	// sorted is a result of rules.SortedTenantsView. It is the alert's list unless names has a further tenant.
 	sorted []string
 	names  []string
+	// compactedCount is the length of names after the last compact.
+	compactedCount int
 }
+
+// minCompactedNames is the length from which a list that repeats names is compacted while it grows.
+const minCompactedNames = 4000
 
 var tenantBuffers = sync.Pool{New: func() any { return new(tenantBuffer) }}
 
@@ -83,24 +83,24 @@ func newTenantBuffer(subjectTenant string, view rules.View) *tenantBuffer {
 	return b
 }
 
-// compact keeps the first api.MaxAlertTenants of the distinct names, either in b.sorted or in b.names.
+// compact keeps the distinct names, either in b.sorted or in b.names.
 func (b *tenantBuffer) compact() {
 	if len(b.sorted) > 0 {
 		b.names = slices.DeleteFunc(slices.Compact(b.names), func(name string) bool {
-			index, isListed := slices.BinarySearch(b.sorted, name)
-			return isListed || name == "" || index == api.MaxAlertTenants
+			_, isListed := slices.BinarySearch(b.sorted, name)
+			return isListed || name == ""
 		})
 		if len(b.names) == 0 {
 			return
 		}
 		b.names, b.sorted = slices.Insert(b.names, 0, b.sorted...), nil
 	}
-	length := copy(b.names, limitTenants(b.names))
+	length := copy(b.names, sortTenants(b.names))
 	clear(b.names[length:])
-	b.names = b.names[:length]
+	b.names, b.compactedCount = b.names[:length], length
 }
 
-// uniteSorted returns the first api.MaxAlertTenants of two immutable lists of rules.SortedTenantsView. That is the longer
+// uniteSorted returns the union of two immutable lists of rules.SortedTenantsView. That is the longer
 // one itself if it has all names of the other, as for most counters of one node.
 func uniteSorted(longer, shorter []string) []string {
 	if len(shorter) > len(longer) {
@@ -128,8 +128,7 @@ func uniteSorted(longer, shorter []string) []string {
 	if united == nil {
 		return longer
 	}
-	united = append(united, longer[copiedCount:]...)
-	return slices.Clip(united[:min(len(united), api.MaxAlertTenants)])
+	return slices.Clip(append(united, longer[copiedCount:]...))
 }
 
 // moveTenants adds the names of *source to *target, and sets *source to nil. Either can be nil.
@@ -137,16 +136,27 @@ func moveTenants(target, source **tenantBuffer) {
 	if *target == nil {
 		*target = *source
 	} else if *source != nil {
-		(*target).sorted = uniteSorted((*target).sorted, (*source).sorted)
-		if (*target).names = append((*target).names, (*source).names...); len((*target).names) > 4*api.MaxAlertTenants {
-			(*target).compact()
-		}
+		(*target).addBuffer(*source)
 		(*source).release()
 	}
 	*source = nil
 }
 
-// listDetached returns the first api.MaxAlertTenants of the distinct names of b, which can be nil. The list is immutable,
+// maxUnitedTenants is the length up to which a list of tenants is copied for each short one that is added to it.
+const maxUnitedTenants = 1000
+
+func (b *tenantBuffer) addBuffer(added *tenantBuffer) {
+	if len(b.sorted) <= max(maxUnitedTenants, 2*len(added.sorted)) {
+		b.sorted = uniteSorted(b.sorted, added.sorted)
+	} else {
+		b.names = append(b.names, added.sorted...)
+	}
+	if b.names = append(b.names, added.names...); len(b.names) > minCompactedNames+2*b.compactedCount+len(b.sorted) {
+		b.compact()
+	}
+}
+
+// listDetached returns the distinct names of b, which can be nil. The list is immutable,
 // and aliases no heap.
 func (b *tenantBuffer) listDetached(earlier tenantLists, condition api.ConditionKey) []string {
 	if b == nil {
@@ -164,7 +174,7 @@ func (b *tenantBuffer) listDetached(earlier tenantLists, condition api.Condition
 
 func (b *tenantBuffer) release() {
 	clear(b.names)
-	b.names, b.sorted = b.names[:0], nil
+	*b = tenantBuffer{names: b.names[:0]}
 	tenantBuffers.Put(b)
 }
 

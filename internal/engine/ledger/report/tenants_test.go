@@ -59,7 +59,7 @@ type sortedTenantsView struct{ tenantsView }
 
 func (v sortedTenantsView) ListSortedTenants() []string { return v.names }
 
-func TestBuffersListTheFirstTenantsOfAllViewsAndModifyNoSharedList(t *testing.T) {
+func TestBuffersListTheTenantsOfAllViewsAndModifyNoSharedList(t *testing.T) {
 	names := []string{""}
 	for index := range api.MaxAlertTenants + 20 {
 		names = append(names, fmt.Sprintf("tenant-%04d", index))
@@ -79,7 +79,7 @@ func TestBuffersListTheFirstTenantsOfAllViewsAndModifyNoSharedList(t *testing.T)
 			all = append(append(all, subjectTenant), listed...)
 			var view rules.View = tenantsView{names: listed}
 			if rapid.IntRange(0, 3).Draw(t, "kind") > 0 {
-				listed = limitTenants(listed)
+				listed = sortTenants(listed)
 				view = sortedTenantsView{tenantsView{names: listed}}
 			}
 			buffer := newTenantBuffer(subjectTenant, view)
@@ -91,7 +91,7 @@ func TestBuffersListTheFirstTenantsOfAllViewsAndModifyNoSharedList(t *testing.T)
 			}
 		}
 		expected := slices.DeleteFunc(slices.Compact(slices.Sorted(slices.Values(all))), func(name string) bool { return name == "" })
-		require.True(t, slices.Equal(expected[:min(len(expected), api.MaxAlertTenants)], combined.listDetached(nil, "")))
+		require.True(t, slices.Equal(expected, combined.listDetached(nil, "")))
 		combined.release()
 		require.True(t, slices.EqualFunc(lists, copies, slices.Equal))
 	})

@@ -24,6 +24,7 @@ type Frozen struct {
 	nodes          store.Table[uint64]
 	pools          store.Table[struct{}]
 	foreignObjects []objectRef
+	seizedOwners   map[uint32][]string
 	releasedClaims map[store.Handle]release
 }
 
@@ -39,6 +40,7 @@ func (r *Router) Freeze() *Frozen {
 		nodes:          d.nodes.Freeze(),
 		pools:          d.pools.Freeze(),
 		foreignObjects: slices.Collect(maps.Keys(r.foreignObjects)),
+		seizedOwners:   maps.Clone(r.seizedOwners),
 		releasedClaims: maps.Clone(r.releasedClaims),
 	}
 }
@@ -128,6 +130,10 @@ func (f *Frozen) WriteMarks(w *format.Writer) {
 			w.WriteFlags(current.isExcused)
 		}
 		writeMark(current.write, api.Subject{Namespace: f.namespaces.Name(index)})
+		for _, owner := range f.seizedOwners[index] {
+			w.StartRecord(format.TagSeizedNamespace)
+			w.WriteStrings(f.namespaces.Name(index), owner)
+		}
 	}
 	for _, current := range f.policies.All() {
 		writeMark(current.write, current.getWriteSubject(&f.namespaces))
@@ -196,6 +202,8 @@ func (l *Loader) ReadRecord(tag format.Tag) bool {
 		}
 	case format.TagForeignWrite:
 		l.readForeignWrite()
+	case format.TagSeizedNamespace:
+		l.readSeizedNamespace()
 	case format.TagForeignObject:
 		kind := ObjectKind(reader.ReadBounded(uint64(Claim)))
 		if handle := l.ReadLiveObject(kind); handle != 0 {

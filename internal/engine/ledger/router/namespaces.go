@@ -135,6 +135,9 @@ func (r *Router) putNamespace(body *action.PutNamespace) {
 	wasAdoptable := target.isAdoptable
 	r.setNamespaceDefinition(target, body)
 	if owner := r.ensureTenant(target.definition.getOwner()); owner != target.tenant {
+		if target.write.isForeign && r.context.Settings.Has(feature.SeizedNamespaces) {
+			r.addSeizedOwner(index, r.directory.GetTenantName(target.tenant))
+		}
 		r.changeOwner(index, owner)
 		r.trackers.ChangeOwner(name, wasAdoptable)
 		if wasAdoptable {

@@ -122,6 +122,9 @@ type Router struct {
 	observer Observer
 	// foreignObjects holds the live pods and claims that have been written on behalf of a tenant that did not own them.
 	foreignObjects map[objectRef]rules.Mask
+	// seizedOwners has, by the index of a namespace with a foreign write, the sorted owners that such writes have replaced.
+	// A list is replaced, never modified.
+	seizedOwners map[uint32][]string
 	// releasedClaims holds the claims that were released or reduced while a pod listed them, and that one still lists.
 	releasedClaims map[store.Handle]release
 	// adminClaims holds the live claims without a tenant that have an admin entry.

@@ -53,6 +53,7 @@ func (r *Router) evaluateDefinitionWrite(mark *writeMark, subject api.Subject, o
 func (r *Router) removeDefinitionWrite(mark *writeMark, subject api.Subject) {
 	if mark.isForeign {
 		report.Remove(&r.work.Reporter, writeChecks, r.newDefinitionWriteView(subject, NoTenant), mark.mask)
+		r.removeSeizedOwners(subject)
 		*mark = writeMark{}
 	}
 }
@@ -113,6 +114,9 @@ type writeView struct {
 func (v *writeView) GetSubject() api.Subject { return v.subject }
 
 func (v *writeView) AppendTenants(tenants []string) []string {
+	if index, found := v.router.findSeizedNamespace(v.subject); found {
+		tenants = append(tenants, v.router.seizedOwners[index]...)
+	}
 	return append(tenants, v.router.directory.GetTenantName(v.owner))
 }
 

@@ -46,7 +46,7 @@ func (v *roleBindingView) GetSubject() api.Subject {
 }
 
 func (v *roleBindingView) AppendTenants(tenants []string) []string {
-	return append(tenants, v.after.grantees[:min(len(v.after.grantees), api.MaxAlertTenants)]...)
+	return append(tenants, v.after.grantees...)
 }
 
 func (v *roleBindingView) GetRole() string { return strings.Clone(v.after.Role) }

@@ -62,6 +62,8 @@ type Violation struct {
 	Severity string   `parquet:"severity,dict"`
 	Actor    string   `parquet:"actor,dict"`
 	Summary  string   `parquet:"summary"`
+	// MayOmitTenants is api.Alert.MayOmitTenants.
+	MayOmitTenants bool `parquet:"may_omit_tenants"`
 }
 
 // newViolation describes one of the rules of alert.
@@ -69,7 +71,7 @@ func newViolation(clusterName string, alert *api.Alert, rule api.Rule, at time.T
 	violation := Violation{
 		Tenant: alert.Tenant, Cluster: clusterName, ID: alert.ID, Time: at.UnixMicro(), Rule: string(rule), Severity: string(alert.Severity), Actor: alert.Actor,
 	}
-	violation.Tenants = rules.ListRuleTenants(alert, rule)
+	violation.Tenants, violation.MayOmitTenants = rules.ListRuleTenants(alert, rule), alert.MayOmitTenants()
 	if index := slices.IndexFunc(alert.Evidence, func(evidence api.Evidence) bool { return evidence.Rule == rule }); index >= 0 {
 		violation.Summary = alert.Evidence[index].Summary
 	}

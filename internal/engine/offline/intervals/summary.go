@@ -91,7 +91,7 @@ func (s *Summary) ListTotals() (totals []UsageTotal) {
 // affectsTenant also holds if tenant may be one of those that the alert has omitted.
 func affectsTenant(row *Violation, tenant string) bool {
 	index, isListed := slices.BinarySearch(row.Tenants, tenant)
-	return row.Tenant == tenant || isListed || index >= api.MaxAlertTenants
+	return row.Tenant == tenant || isListed || row.MayOmitTenants && index >= api.MaxAlertTenants
 }
 
 // AddViolation implements Sink.
