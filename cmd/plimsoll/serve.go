@@ -26,6 +26,7 @@ import (
 	"github.com/to-harbor/plimsoll/internal/base/platform/host"
 	"github.com/to-harbor/plimsoll/internal/cell/archiver"
 	"github.com/to-harbor/plimsoll/internal/cell/node"
+	"github.com/to-harbor/plimsoll/internal/cell/rollout"
 	"github.com/to-harbor/plimsoll/internal/cell/service"
 	"github.com/to-harbor/plimsoll/internal/fleet"
 	"github.com/to-harbor/plimsoll/internal/raftlog/transport"
@@ -126,6 +127,13 @@ func runNode(signalContext context.Context, flags *serveFlags, endpoint *apiEndp
 	member.WaitForLoggedVersions(ctx)
 	go served.Mover.Run(ctx, logger)
 	go fleet.RunTasks(ctx, logger, append(served.Archiver.ListTasks(), served.Archiver.NewIndexTask(flags.indexPeriod, logger), served.Archiver.NewIndexLagTask(flags.indexPeriod)))
+	if endpoint.identity != nil {
+		go func() {
+			if err := rollout.WaitForKeyRestart(ctx, options.Name, endpoint.identity.HasStaleKeyMount, member.GetHealth); err != nil {
+				fail(err)
+			}
+		}()
+	}
 	onStart(served)
 	err = endpoint.Serve(ctx, served, registry)
 	deliveryContext, finishDelivery := context.WithTimeout(context.Background(), deliveryDrainTimeout)

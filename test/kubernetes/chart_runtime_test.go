@@ -146,7 +146,8 @@ func (r *chartRuntime) startContainer(pod *corev1.Pod) *chartContainer {
 	}
 	for _, mount := range spec.VolumeMounts {
 		volume := pod.Spec.Volumes[slices.IndexFunc(pod.Spec.Volumes, func(volume corev1.Volume) bool { return volume.Name == mount.Name })]
-		replacements = append(replacements, mount.MountPath, r.createVolume(pod, volume))
+		subPath := strings.NewReplacer(replacements...).Replace(mount.SubPathExpr)
+		replacements = append(replacements, mount.MountPath, filepath.Join(r.createVolume(pod, volume), subPath))
 	}
 	command := []string{harness.Binary}
 	for _, argument := range spec.Args {

@@ -255,7 +255,7 @@ func (e *environment) installAgent(cluster string, values ...string) string {
 func (e *environment) buildContainerCommand(spec corev1.PodSpec, replacements ...string) []string {
 	for _, mount := range spec.Containers[0].VolumeMounts {
 		directory := e.t.TempDir()
-		replacements = append(replacements, mount.MountPath, directory)
+		replacements = append(replacements, mount.MountPath, filepath.Join(directory, strings.NewReplacer(replacements...).Replace(mount.SubPathExpr)))
 		index := slices.IndexFunc(spec.Volumes, func(volume corev1.Volume) bool { return volume.Name == mount.Name })
 		if index < 0 {
 			// The StatefulSet controller adds the volume of a claim template.
@@ -306,14 +306,4 @@ func (e *environment) requireLeastPrivilege(release string) {
 	e.waitForStatus(release, func(status api.ClusterStatus) bool {
 		return strings.Contains(fmt.Sprint(status.Coverage), "do not permit watching networkpolicies")
 	})
-}
-
-func TestOpenBugEveryNodeMountsAllKeys(t *testing.T) {
-	t.Parallel()
-	directory := t.TempDir()
-	runHelm(t, 0, "template", chartDirectory+"plimsoll", "--output-dir="+directory, "--set=image.repository=plimsoll,tlsSecret=tls,tokensSecret=tokens")
-	manifest, err := os.ReadFile(filepath.Join(directory, "plimsoll/templates/statefulset.yaml"))
-	require.NoError(t, err)
-	require.Contains(t, string(manifest), "{name: tls, mountPath: /etc/plimsoll/tls, readOnly: true}", "the bug is fixed: remove its known issue")
-	t.Skip("expected failure: the container mounts the whole Secret")
 }

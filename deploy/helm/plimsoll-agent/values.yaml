@@ -75,8 +75,8 @@ extraArgs: []
 resources:
   requests:
     cpu: 100m
-    # Enough for about 150,000 pods.
-    memory: 448Mi
+    # 448Mi for about 150,000 pods, and three times the default of --buffer-mib for an outage of the cell.
+    memory: 1216Mi
 
 nodeSelector: {}
 tolerations: []

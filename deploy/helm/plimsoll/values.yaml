@@ -76,6 +76,7 @@ storage:
 # Further flags of `plimsoll serve`.
 extraArgs: []
 
+# A node budgets 90% of limits.memory, or without that, requests.memory. Half of the budget is for ledgers.
 resources:
   requests:
     cpu: "2"

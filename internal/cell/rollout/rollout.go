@@ -1,4 +1,4 @@
-// Package rollout replaces the outdated pods of a cell's StatefulSet, one at a time.
+// Package rollout replaces the outdated pods of a cell's StatefulSet, one at a time, and restarts its nodes for new keys.
 package rollout
 
 import (

@@ -27,6 +27,24 @@ app.kubernetes.io/instance: {{ .Release.Name | quote }}
 {{ ternary (print .Release.Name "-0-tls") .Values.tlsSecret .Values.certManager.enabled | quote }}
 {{- end }}
 
+{{/* The sources of a projected volume with POD.EXTENSION for each pod. It takes a list of the context and the extension. */}}
+{{- define "plimsoll.nodeFiles" -}}
+{{- $extension := last . }}
+{{- with $context := first . }}
+{{- if and .Values.certManager.enabled .Values.tlsSecret }}{{ fail "tlsSecret does not apply with certManager.enabled" }}{{ end }}
+{{- range $index := until (int .Values.replicas) }}
+{{- $pod := printf "%s-%d" $context.Release.Name $index }}
+{{- if $context.Values.certManager.enabled }}
+- secret: {name: {{ $pod }}-tls, items: [{key: tls.{{ $extension }}, path: {{ $pod }}.{{ $extension }}}]}
+{{- else }}
+- secret:
+    name: {{ required "tlsSecret is required; see docs/start/helm.md" $context.Values.tlsSecret | quote }}
+    items: [{key: {{ $pod }}.{{ $extension }}, path: {{ $pod }}.{{ $extension }}}]
+{{- end }}
+{{- end }}
+{{- end }}
+{{- end }}
+
 {{/* The labels of a Job's pod, which the selectors of the Services and of the disruption budget must not match. */}}
 {{- define "plimsoll.jobLabels" -}}
 app.kubernetes.io/name: {{ .Chart.Name }}-job

@@ -52,7 +52,7 @@ spec:
             - --peers={{ include "plimsoll.peers" . }}
             - --tls-ca=/etc/plimsoll/tls/ca.crt
             - --tls-cert=/etc/plimsoll/tls/$(POD_NAME).crt
-            - --tls-key=/etc/plimsoll/tls/$(POD_NAME).key
+            - --tls-key=/etc/plimsoll/key/tls.key
             - --tokens=/etc/plimsoll/tokens/tokens.yaml
             {{- if .Values.receiversSecret }}
             - --secrets-dir=/etc/plimsoll/receivers
@@ -64,6 +64,12 @@ spec:
             - name: POD_NAME
               valueFrom:
                 fieldRef: {fieldPath: metadata.name}
+            {{- if and ((.Values.resources).requests).memory (not ((.Values.resources).limits).memory) }}
+            # The default of --memory-limit. Without it the node would budget 90% of its machine.
+            - name: GOMEMLIMIT
+              valueFrom:
+                resourceFieldRef: {resource: requests.memory}
+            {{- end }}
           {{- with .Values.archiveSecret }}
           envFrom:
             - secretRef: {name: {{ quote . }}}
@@ -91,6 +97,8 @@ spec:
             - {name: data, mountPath: /var/lib/plimsoll}
             - {name: runtime, mountPath: /run/plimsoll}
             - {name: tls, mountPath: /etc/plimsoll/tls, readOnly: true}
+            # The kubelet updates a subpath only when the container starts, so a node restarts for a new key.
+            - {name: keys, mountPath: /etc/plimsoll/key/tls.key, subPathExpr: $(POD_NAME).key, readOnly: true}
             - {name: tokens, mountPath: /etc/plimsoll/tokens, readOnly: true}
             {{- if .Values.receiversSecret }}
             - {name: receivers, mountPath: /etc/plimsoll/receivers, readOnly: true}
@@ -100,27 +108,16 @@ spec:
         - name: runtime
           emptyDir: {medium: Memory, sizeLimit: 16Mi}
         - name: tls
-          {{- if .Values.certManager.enabled }}
-          {{- if .Values.tlsSecret }}{{ fail "tlsSecret does not apply with certManager.enabled" }}{{ end }}
           projected:
             defaultMode: 0440
             sources:
-              {{- range $index := until (int .Values.replicas) }}
-              {{- $pod := printf "%s-%d" $.Release.Name $index }}
-              - secret:
-                  name: {{ $pod }}-tls
-                  items:
-                    - {key: tls.crt, path: {{ $pod }}.crt}
-                    - {key: tls.key, path: {{ $pod }}.key}
-                    {{- if not $index }}
-                    - {key: ca.crt, path: ca.crt}
-                    {{- end }}
-              {{- end }}
-          {{- else }}
-          secret:
-            secretName: {{ required "tlsSecret is required; see docs/start/helm.md" .Values.tlsSecret | quote }}
+              {{- include "plimsoll.nodeFiles" (list . "crt") | nindent 14 }}
+              - secret: {name: {{ include "plimsoll.authoritySecret" . }}, items: [{key: ca.crt, path: ca.crt}]}
+        - name: keys
+          projected:
             defaultMode: 0440
-          {{- end }}
+            sources:
+              {{- include "plimsoll.nodeFiles" (list . "key") | nindent 14 }}
         - name: tokens
           secret:
             secretName: {{ required "tokensSecret is required; see docs/start/helm.md" .Values.tokensSecret | quote }}
