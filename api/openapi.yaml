@@ -1658,10 +1658,11 @@ components:
               rule: {type: string}
               count: {type: integer}
               condition: {type: string, description: Clears when the conditions of all these subjects have.}
-              nodes: {type: array, items: {type: string}, description: "The nodes of the rule's subjects that its evidence does not name, up to 256."}
-              tenants: {type: array, items: {type: string}, description: "The tenants that these subjects affect, up to 1,000. Absent before feature version 4."}
+              nodes: {type: array, items: {type: string}, description: "The nodes of the rule's subjects that its evidence does not name."}
+              tenants: {type: array, items: {type: string}, description: "The tenants that these subjects affect. Absent before feature version 4."}
               affects_no_tenant: {type: boolean, description: These subjects affect no tenant.}
-        tenants: {type: array, items: {type: string}, description: "Every affected tenant, up to 1,000."}
+        tenants: {type: array, items: {type: string}, description: "Every affected tenant."}
+        complete_lists: {type: boolean, description: "Set if a list has at least 1,000 tenants or 256 nodes, and none is truncated. Without it, a list of that length may omit the later names."}
     Evidence:
       type: object
       required: [rule, subject, summary]
@@ -1687,7 +1688,7 @@ components:
         summary: {type: string}
         change: {type: string}
         node: {type: string}
-        nodes: {type: array, items: {type: string}, description: "Up to 256 nodes, if several are involved."}
+        nodes: {type: array, items: {type: string}, description: "The nodes, if several are involved."}
         tenants: {$ref: "#/components/schemas/Strings"}
         counter:
           type: object

@@ -12,7 +12,6 @@ These are what the fixes of feature version 4 left, as their authors reported it
 | Index periods of release 0.3.0 | `usage` reads them until they are rebuilt. |
 | Repeated pages | An alert can repeat at a change of epoch with a late request. After a restore, alerts in flight get another `raised_at`. |
 | Catch-up | From reading: a node whose leader has truncated the entries that it needs copies a checkpoint, whatever history its peers have. |
-| The console | The text of a failed acknowledgement. |
 
 At a load average of 150, two fault scenarios reached their timeouts in one run, and passed on a less loaded machine. `LiveDamage` was reading the verdicts of a restored node. `LostHistory` found no moment without a gap, although its clusters advanced.
 `RollingUpgrade` failed once without `-short` at such a load, and its output was not kept.

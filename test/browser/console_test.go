@@ -56,7 +56,7 @@ func TestNothingIsGreenWithoutQuorum(t *testing.T) {
 	cell.Nodes[1].Kill()
 	cell.Nodes[2].Kill()
 	p.waitForText("has no quorum")
-	p.waitForText("unchecked up to version 1")
+	p.waitForText("Checked to 1, unchecked after that version")
 	require.Zero(t, p.evaluateNumber(countGreenScript))
 	p.saveScreenshot("no-quorum")
 	p.openView("incidents")

@@ -11,6 +11,7 @@ import (
 	"html/template"
 	"net/http"
 	"path"
+	"strings"
 	"time"
 
 	"github.com/dustin/go-humanize"
@@ -53,6 +54,8 @@ var templates = template.Must(template.New("").Funcs(template.FuncMap{
 	"listIncidentRules":      display.ListIncidentRules,
 	"listRunbookRules":       display.ListRunbookRules,
 	"formatRunbookText":      display.FormatRunbookText,
+	"splitCodeSpans":         func(markdown string) []string { return strings.Split(markdown, "`") },
+	"isOdd":                  func(index int) bool { return index%2 == 1 },
 	"formatClusterName":      func(cluster string) string { name, _ := action.SplitEpoch(cluster); return name },
 }).ParseFS(files, "templates/*.html"))
 

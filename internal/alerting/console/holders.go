@@ -100,7 +100,7 @@ type TimePlot struct {
 
 type timeSeries struct {
 	Name, Path string
-	Color      int
+	Color      string
 }
 
 // counterSample is a counter in one state.
@@ -169,8 +169,10 @@ func (p *HolderPage) ListPlots() (plots []TimePlot) {
 			}
 		}
 	}
+	seriesNames := slices.Sorted(maps.Keys(names))
+	colors := assignColors(seriesNames)
 	for _, subject := range slices.SortedFunc(maps.Keys(samples), func(a, b api.Subject) int { return rules.CompareSubjects(&a, &b) }) {
-		if built := p.buildTimePlot(subject, samples[subject], slices.Sorted(maps.Keys(names))); len(built.Series) > 0 {
+		if built := p.buildTimePlot(subject, samples[subject], seriesNames, colors); len(built.Series) > 0 {
 			plots = append(plots, built)
 		}
 	}
@@ -179,7 +181,7 @@ func (p *HolderPage) ListPlots() (plots []TimePlot) {
 }
 
 // buildTimePlot takes one element of samples for each state, which is nil if that lacks the counter.
-func (p *HolderPage) buildTimePlot(subject api.Subject, samples []*counterSample, seriesNames []string) TimePlot {
+func (p *HolderPage) buildTimePlot(subject api.Subject, samples []*counterSample, seriesNames []string, colors map[string]string) TimePlot {
 	plotted := TimePlot{Title: rules.FormatScope(subject) + " " + cmp.Or(subject.Counter, "exclusive holds")}
 	var peak, last counterSample
 	top := 1.0
@@ -221,11 +223,7 @@ func (p *HolderPage) buildTimePlot(subject api.Subject, samples []*counterSample
 	}
 	plotted.LimitPath = limitPath.String()
 	for index, name := range seriesNames {
-		series := timeSeries{name, paths[index].String(), index % colorCount}
-		if name == sharedSeries {
-			series.Color = unlistedColor
-		}
-		if series.Path != "" {
+		if series := (timeSeries{name, paths[index].String(), colors[name]}); series.Path != "" {
 			plotted.Series = append(plotted.Series, series)
 		}
 	}

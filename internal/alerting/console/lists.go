@@ -29,7 +29,9 @@ func (l *IncidentList) SetRows(incidents []api.Incident) {
 	})
 	slices.SortStableFunc(incidents, compareUrgency)
 	l.TotalCount = len(incidents)
-	l.Offset = min(l.Offset, len(incidents))
+	if l.Offset >= len(incidents) { // The last page stands in, since an empty one would read as no incident.
+		l.Offset = max(len(incidents)-1, 0) / PageLength * PageLength
+	}
 	l.Incidents = incidents[l.Offset:min(len(incidents), l.Offset+PageLength)]
 }
 

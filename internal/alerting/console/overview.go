@@ -95,7 +95,9 @@ func (o *Overview) ListTiles() []Tile {
 // ListFindingCounts sums the findings that match the filter by rule, critical ones first.
 func (o *Overview) ListFindingCounts() []api.FindingCount {
 	counts := o.findingCounts
-	if !o.SelectsSubjects() {
+	if name, _ := action.SplitEpoch(o.Filter.Cluster); !o.SelectsSubjects() && o.isClusterRetired() {
+		counts = o.Status.IndexNewestEpochs()[name].Findings
+	} else if !o.SelectsSubjects() {
 		for _, cluster := range o.ListClusters() {
 			counts = append(counts, cluster.Findings...)
 		}
@@ -111,6 +113,18 @@ func (o *Overview) ListFindingCounts() []api.FindingCount {
 	return slices.SortedFunc(maps.Values(sums), func(a, b api.FindingCount) int {
 		return cmp.Or(cmp.Compare(rateSeverity(b.Severity), rateSeverity(a.Severity)), cmp.Compare(a.Rule, b.Rule))
 	})
+}
+
+// DescribeVersions says which versions are checked.
+func (t Tile) DescribeVersions() string {
+	text := fmt.Sprint("Checked to ", t.CheckedVersion)
+	switch version := t.UncheckedUpToVersion; {
+	case t.Reason == "" || version == nil:
+		return text
+	case *version > t.CheckedVersion:
+		return fmt.Sprint(text, ", unchecked up to version ", *version)
+	}
+	return text + ", unchecked after that version"
 }
 
 // ListSegments returns adjacent segments in version order. What is not checked stays visible however short it is.

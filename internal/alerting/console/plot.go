@@ -13,10 +13,7 @@ import (
 const (
 	// The plot area, in the units of the SVG in alert.html.
 	plotWidth, plotHeight = 800, 240
-	// colorCount is the number of series classes in the style sheet.
-	colorCount = 8
-	// unlistedColor is the series of the holders that the evidence does not list.
-	unlistedColor  = -1
+	// unlistedSeries has the holders that the evidence does not list.
 	unlistedSeries = "(other holders of any tenant)"
 )
 
@@ -41,7 +38,7 @@ type plotColumn struct {
 // plotSeries is the charges of one tenant, with one bar for each column.
 type plotSeries struct {
 	Name, Total string
-	Color       int
+	Color       string
 	Bars        []plotBar
 }
 
@@ -118,14 +115,16 @@ func listCharges(evidence *api.Evidence, used *big.Int, alertVersion int64) []ch
 
 func (p *plot) stackCharges(charges []charge, scale float64, unit string) {
 	stackedHeights := make([]float64, len(p.Columns))
+	var names []string
+	for _, listed := range charges {
+		names = append(names, listed.series)
+	}
+	colors := assignColors(names)
 	for _, first := range charges {
 		if slices.ContainsFunc(p.Series, func(series plotSeries) bool { return series.Name == first.series }) {
 			continue
 		}
-		series := plotSeries{Name: first.series, Color: len(p.Series) % colorCount}
-		if first.series == unlistedSeries {
-			series.Color = unlistedColor
-		}
+		series := plotSeries{Name: first.series, Color: colors[first.series]}
 		for index, column := range p.Columns {
 			total := sumCharges(charges, first.series, column.Version)
 			amount, _ := total.Float64()

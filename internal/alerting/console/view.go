@@ -45,10 +45,14 @@ type View struct {
 	Filter api.IncidentFilter
 	// OpenIncidents holds those of Filter.Cluster, or of the cell if it is empty.
 	OpenIncidents []api.Incident
-	// NameWarning is set if no ledger has the filter's tenant or node.
+	// NameWarning is set if a name that the view selects by is unknown.
 	NameWarning string
 	// HasScope reports that the token is limited to some tenants or clusters, so the view has nothing about the cell.
 	HasScope bool
+	// HasTenants reports that it is limited to some tenants, so a list of holders lacks those of the others.
+	HasTenants bool
+	// IsReadOnly reports that the token may not acknowledge, close or silence.
+	IsReadOnly bool
 	// Owner is set if another cell has Filter.Cluster, and HasArrived if that cluster has moved to this one.
 	Owner      *api.Cell
 	HasArrived bool

@@ -18,6 +18,7 @@ import (
 	"github.com/to-harbor/plimsoll/internal/alerting/verdict"
 	"github.com/to-harbor/plimsoll/internal/engine/ledger"
 	"github.com/to-harbor/plimsoll/internal/fleet"
+	"github.com/to-harbor/plimsoll/internal/security"
 )
 
 // consoleTimeout bounds each wait of a view. The page asks again soon, and a late answer would only show as stale.
@@ -34,12 +35,15 @@ func (s *Server) newView(ctx context.Context, filter api.IncidentFilter) *consol
 	defer cancel()
 	_, err := s.confirmRead(ctx)
 	view := &console.View{Status: s.selectStatus(ctx, s.reader.GetStatus()), Filter: filter, HasScope: getScope(ctx) != nil}
+	token, _ := ctx.Value(tokenKey{}).(*security.Token)
+	view.HasTenants, view.IsReadOnly = getScope(ctx).HasTenants(), token != nil && token.Role == security.RoleRead
 	view.IsConfirmed = err == nil && view.Status.Ready
 	s.addFleetFacts(ctx, view)
 	view.OpenIncidents = s.listIncidents(ctx, &view.Status, api.IncidentFilter{Cluster: filter.Cluster}, false, false)
 	if view.IsConfirmed {
 		view.NameWarning = s.describeUnknownNames(ctx, &view.Status, filter)
 	}
+	view.NameWarning = strings.TrimSpace(view.NameWarning + " " + describeUnknownRule(filter.Rule))
 	return view
 }
 
@@ -70,7 +74,8 @@ func replaceRedirect(err error) error {
 
 // readView reads the filter, after the handler has read its own parameters.
 func (s *Server) readView(r *http.Request, p *parameters) (*console.View, error) {
-	filter := p.getIncidentFilter()
+	// An unknown rule is a warning of the view, which keeps its form.
+	filter := api.IncidentFilter{Cluster: p.getCluster(), Tenant: p.getString("tenant"), Node: p.getString("node"), Rule: api.Rule(p.getString("rule"))}
 	var view *console.View
 	err := s.readCluster(r, p, filter.Cluster, nil, func() error {
 		view = s.newView(r.Context(), filter)

@@ -84,5 +84,10 @@ func (s *Server) getConsoleHolders(w http.ResponseWriter, r *http.Request) error
 		return err
 	}
 	page.View = s.newView(r.Context(), filter)
+	if page.IsConfirmed && page.NameWarning == "" && !page.IsClusterUnknown() {
+		ctx, cancel := context.WithTimeout(r.Context(), consoleTimeout)
+		defer cancel()
+		page.NameWarning = s.describeUnknownInventory(ctx, name, filter.Node, page.Pool, page.Device)
+	}
 	return console.WriteView(w, "holders", &page)
 }

@@ -33,3 +33,24 @@ func (l *Ledger) ListTenantNames() []string {
 	l.finishRead(&names)
 	return names
 }
+
+// HasPool reports whether the ledger has the pool name, or an entry in it.
+func (l *Ledger) HasPool(name string) bool {
+	_, found := l.pipeline.router.GetDirectory().FindPool(name)
+	l.finishRead(&found)
+	return found
+}
+
+// ListPoolNames returns the names for which HasPool is true, in no order.
+func (l *Ledger) ListPoolNames() (names []string) {
+	l.pipeline.router.GetDirectory().VisitNames(rules.PoolObject, func(name string) { names = append(names, strings.Clone(name)) })
+	l.finishRead(&names)
+	return names
+}
+
+// ListDeviceNames returns the listed or held devices of the pools of node, or else of pool, in no order.
+func (l *Ledger) ListDeviceNames(node, pool string) []string {
+	names := l.pipeline.owners.ListDeviceNames(node, pool)
+	l.finishRead(&names)
+	return names
+}

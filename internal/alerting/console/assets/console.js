@@ -39,7 +39,11 @@ function updateFreshness() {
 
 /** @returns {string} */
 function getViewPath() {
-  const [, view = "overview", id, query] = location.hash.match(VIEW_PATTERN) ?? [];
+  const match = (location.hash || "#/").match(VIEW_PATTERN);
+  if (!match) {
+    throw new ReplyError(404, "The console has no page at this address.");
+  }
+  const [, view = "overview", id, query] = match;
   return id ? `console/${view}/${encodeURIComponent(decodeURIComponent(id))}` : `console/${view}?${new URLSearchParams(query)}`;
 }
 
@@ -196,7 +200,9 @@ async function refreshView() {
   if (requestNumber !== requestCount) {
     return;
   }
-  const isSignedOut = outcome.status === "rejected" && [401, 403].includes(outcome.reason.status);
+  // Every token that may read gets the overview without a filter, so any other 403 concerns only its address.
+  const status = outcome.status === "rejected" ? outcome.reason.status : 200;
+  const isSignedOut = status === 401 || (status === 403 && getViewPath() === "console/overview?");
   document.body.classList.remove("loading");
   document.body.classList.toggle("signed-out", isSignedOut);
   getElement("sign-in").hidden = !isSignedOut;
@@ -235,13 +241,14 @@ async function submitForm(form) {
     form.dataset.submittedBody = body;
     form.dataset.submittedId = [...crypto.getRandomValues(new Uint32Array(2))].map((number) => number.toString(36)).join("");
   }
+  output.value = "";
   try {
     await sendRequest(path.replace(/\/NEW_ID$/, `/${form.dataset.submittedId}`), { method, body: method === "DELETE" ? null : body });
     delete form.dataset.submittedBody;
     form.reset();
     refreshView();
   } catch (error) {
-    output.value = /** @type {Error} */ (error).message;
+    output.value = `The request of ${new Date().toISOString().slice(11, 19)} was not confirmed. ${/** @type {Error} */ (error).message}`;
   }
 }
 

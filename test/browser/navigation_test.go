@@ -5,6 +5,7 @@ package browser_test
 import (
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/chromedp/chromedp"
 	"github.com/stretchr/testify/assert"
@@ -14,7 +15,7 @@ import (
 	"github.com/to-harbor/plimsoll/test/harness"
 )
 
-func TestOpenBugNavigation(t *testing.T) {
+func TestNavigationHasNoDeadEnds(t *testing.T) {
 	cell, cellClient := harness.StartCell(t, localcell.Options{NodeCount: 1, Secure: true})
 	attachCluster(t, cellClient, `{"cluster":"eu-1","version":1,"put_node":{"name":"n","capacity":{"gpu":1}}}
 		{"cluster":"eu-1","version":2,"bind":{"pod":"p","namespace":"a","node":"n","requests":{"gpu":2}}}`)
@@ -30,24 +31,33 @@ func TestOpenBugNavigation(t *testing.T) {
 		harness.WaitUntil(t, func(c *assert.CollectT) { require.Positive(c, p.countElements(selector), selector) })
 	}
 
-	// A filter outside the token's scope shows the sign-in form.
-	tenantPage := signIn("tenant", "--tenant", "acme")
-	tenantPage.openView("?tenant=typo")
-	waitForElement(tenantPage, "#sign-in:not([hidden])")
-
-	// A reader gets forms that need the role operator.
+	requireExit := func(p page, address, expected string) {
+		p.openView(address)
+		p.waitForText(expected)
+		require.False(t, p.isVisible("#sign-in"))
+		p.clickElement("#exit")
+		p.waitForText("Open incidents")
+		require.False(t, p.isVisible("#exit") || p.isVisible("#loading"))
+	}
+	requireExit(signIn("tenant", "--tenant", "acme"), "?tenant=typo", "does not cover the requested tenant")
 	p := signIn("reader")
-	p.openView("incidents/eu-1:2:node-overcommit")
-	waitForElement(p, "#acknowledge")
+	requireExit(p, "alert/eu-1:2", "The console has no page at this address")
 
-	// An unknown address shows the overview.
-	p.openView("alert/eu-1:2")
-	p.waitForText("Open incidents")
+	// A reader gets no form that needs the role operator.
+	for address, selector := range map[string]string{"incidents/eu-1:2:node-overcommit": "#incident", "silences": "#silences"} {
+		p.openView(address)
+		waitForElement(p, selector)
+		require.Zero(t, p.countElements("form[data-method]"))
+	}
 
-	// A request without a reply leaves a page that does not say that it is loading.
+	// On a phone, the holders table scrolls within its panel.
+	p.runSteps(chromedp.EmulateViewport(320, 640))
+	p.openView("holders?cluster=eu-1&node=n&at=" + time.Now().UTC().Format(time.RFC3339Nano))
+	waitForElement(p, "table.holders")
+	p.saveScreenshot("holders-phone")
+	require.Zero(t, p.evaluateNumber("document.documentElement.scrollWidth - document.documentElement.clientWidth"))
+
 	p.evaluateNumber("fetch = () => new Promise(() => {}), 0")
 	p.openView("alerts")
-	waitForElement(p, "body.loading main:empty")
-	require.Zero(t, p.evaluateNumber("+/loading/i.test(document.body.innerText)"))
-	t.Skip("expected failure")
+	p.waitForText("Loading")
 }

@@ -2,7 +2,6 @@ package server
 
 import (
 	"fmt"
-	"net/http"
 	"strings"
 	"testing"
 	"time"
@@ -37,21 +36,36 @@ func refuseConnections(t *testing.T, s *testServer) {
 	s.CloseClientConnections()
 }
 
-func TestOpenBugTenantSeesItsOwnHolderAsTheLargest(t *testing.T) {
+func TestTenantIsNotToldThatItsHolderIsTheLargest(t *testing.T) {
+	const path = "/console/overview?cluster=eu-1&node=shared-node"
 	f := startScopedFleet(t)
-	body := waitForViewText(t, f.cells[0], "/console/overview?cluster=eu-1&node=shared-node", "3 holders, the largest:", "Authorization", "Bearer "+f.secrets["birch"])
-	require.Regexp(t, `the largest: [^;<]*birch-pod\b`, body)
-	t.Skip("expected failure: the view calls the tenant's own holder the largest")
+	body := waitForViewText(t, f.cells[0], path, "3 holders, ", "Authorization", "Bearer "+f.secrets["birch"])
+	require.Regexp(t, `including yours: [^;<]*birch-pod\b`, body)
+	require.NotContains(t, body, "the largest")
+	waitForViewText(t, f.cells[0], path, "3 holders, the largest:", "Authorization", "Bearer "+f.secrets["admin"])
 }
 
-func TestOpenBugMistypedFilters(t *testing.T) {
+func TestConsoleExplainsMistypedFilters(t *testing.T) {
 	s := startServer(t, Options{})
-	s.checkActions(t, twoTenants)
+	s.checkActions(t, `{"cluster":"eu-1","version":1,"put_pool":{"name":"n1/gpu","node":"n1","devices":[{"name":"gpu-0"}]}}
+		{"cluster":"eu-1","version":2,"put_node":{"name":"n1","capacity":{"cpu":1}}}`)
 	holdersPath := "/console/holders?cluster=eu-1&at=" + s.node.GetCellTime().UTC().Format(time.RFC3339Nano)
-	waitForViewText(t, s, holdersPath+"&node=typo", "has no node named")
-	require.NotContains(t, waitForViewText(t, s, holdersPath+"&pool=typo", "The ledger has no holder there"), "named &#34;typo")
-	requireReply(t, s.sendRequest("GET /console/incidents?rule=typo", nil), http.StatusBadRequest, `"error"`)
-	t.Skip("expected failure: an unknown pool gets no warning, and an unknown rule no page")
+	for query, expected := range map[string]string{
+		"&node=typo":                 "has no node named",
+		"&pool=n1/gpus":              "has no pool named &#34;n1/gpus&#34; now. Similar names: n1/gpu.",
+		"&pool=n1/gpu&device=gpu-00": "has no device of n1/gpu named &#34;gpu-00&#34; now. Similar names: gpu-0.",
+		"&node=n1&device=gpu-00":     "has no device of n1 named",
+	} {
+		require.NotContains(t, waitForViewText(t, s, holdersPath+query, expected), "The ledger has no holder there")
+	}
+	for _, query := range []string{"&pool=n1/gpu", "&pool=n1/gpu&device=gpu-0", "&node=n1&device=gpu-0"} {
+		require.NotContains(t, waitForViewText(t, s, holdersPath+query, "The ledger has no holder there"), "named")
+	}
+	for _, view := range []string{"overview", "incidents", "findings", "alerts"} {
+		body := waitForViewText(t, s, "/console/"+view+"?rule=node-overcomit", "Nothing has that name")
+		require.Contains(t, body, "There is no rule named &#34;node-overcomit&#34;. Similar names: node-overcommit.")
+		require.Contains(t, body, `<form id="filter"`)
+	}
 }
 
 func TestLargeStormMatchesOnlyItsNodes(t *testing.T) {
