@@ -5,7 +5,9 @@ import "math/bits"
 // The block format is described in docs/internals/formats/action-block.md.
 
 const (
-	blockFormatVersion = 5
+	blockFormatVersion = 6
+	// release030BlockFormatVersion is the newest format that release 0.3.0 reads.
+	release030BlockFormatVersion = 5
 	// baseBlockFormatVersion is the format of a block without a field of a later one, so that release 0.2.0 can read it.
 	baseBlockFormatVersion = 4
 	// oldestBlockFormatVersion is the oldest format that DecodeBlock reads. Stored blocks are never rewritten.
@@ -100,6 +102,8 @@ func (s *schema) countFields(version uint64) int {
 	switch version {
 	case baseBlockFormatVersion:
 		return s.format4Count
+	case release030BlockFormatVersion:
+		return s.format5Count
 	case blockFormatVersion:
 		return len(s.fields)
 	default:

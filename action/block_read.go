@@ -92,6 +92,9 @@ func MeasureBlock(data []byte) (actionCount, uncompressedBytes int) {
 // HasFormat5Fields reports whether an action in a valid block sets a field that release 0.2.0 lacks.
 func HasFormat5Fields(data []byte) bool { return data[0] > baseBlockFormatVersion }
 
+// HasFormat6Fields is HasFormat5Fields for release 0.3.0.
+func HasFormat6Fields(data []byte) bool { return data[0] > release030BlockFormatVersion }
+
 type blockHeader struct {
 	version                             uint64
 	actionCount, stringBytes, codeBytes int

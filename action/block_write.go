@@ -20,8 +20,8 @@ func AppendBlock(dst []byte, actions []*Action) []byte { return BlockBase{}.Appe
 func (base BlockBase) AppendBlock(dst []byte, actions []*Action) []byte {
 	w := blockWriterPool.Get().(*blockWriter)
 	w.writeActions(base, actions, baseBlockFormatVersion)
-	if w.hasFormat5Field {
-		w.writeActions(base, actions, blockFormatVersion)
+	for w.needsLaterFormat {
+		w.writeActions(base, actions, w.formatVersion+1)
 	}
 	block := binary.AppendUvarint(append(w.block[:0], byte(w.formatVersion)), uint64(len(actions)))
 	block = binary.AppendUvarint(block, uint64(w.stringBytes))
@@ -40,20 +40,20 @@ type blockWriter struct {
 	table                      stringTable
 	stringBytes                int
 	formatVersion              uint64
-	// hasFormat5Field reports that a message of the block sets a field with sinceFormat5.
-	hasFormat5Field bool
+	// needsLaterFormat reports that a message of the block sets a field that formatVersion lacks.
+	needsLaterFormat bool
 }
 
 // writeActions fills the streams. It stops at the first action that formatVersion cannot store.
 func (w *blockWriter) writeActions(base BlockBase, actions []*Action, formatVersion uint64) {
 	w.startBlock()
 	w.setBase(base)
-	w.formatVersion, w.hasFormat5Field = formatVersion, false
+	w.formatVersion, w.needsLaterFormat = formatVersion, false
 	for _, a := range actions {
 		body, message := inspectBody(a.Body)
 		w.writeHeader(a, body.kind)
 		w.writeMessage(body, message)
-		if w.hasFormat5Field && formatVersion == baseBlockFormatVersion {
+		if w.needsLaterFormat {
 			break
 		}
 	}
@@ -132,7 +132,7 @@ func (w *blockWriter) writeHeader(a *Action, kind Kind) {
 	flagsOffset := len(w.codes) // the flags are in the first byte of the varint
 	code := packKind(kind)
 	if a.Replayed {
-		code, w.hasFormat5Field = code|flagReplayed, true
+		code, w.needsLaterFormat = code|flagReplayed, w.formatVersion == baseBlockFormatVersion
 	}
 	w.writeCode(code)
 	var flags byte
@@ -205,7 +205,7 @@ func (w *blockWriter) writeMessage(s *schema, message unsafe.Pointer) {
 	for index := s.denseCount; index < len(s.fields); index++ {
 		if !hasDefaultValue(&s.fields[index], message) {
 			sparseFields |= 1 << (index - s.denseCount)
-			w.hasFormat5Field = w.hasFormat5Field || index >= s.format4Count
+			w.needsLaterFormat = w.needsLaterFormat || index >= s.countFields(w.formatVersion)
 		}
 	}
 	if s.denseCount < s.countFields(w.formatVersion) {

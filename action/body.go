@@ -173,6 +173,9 @@ type PutRoleBinding struct {
 	SubjectNamespaces []string
 	// AllNamespaces reports that the subjects include the service accounts of every namespace.
 	AllNamespaces bool
+	// Permissions, unless it is empty, lists what the role permits. Each is comma-separated verbs and up to four fields that name
+	// their target, separated by spaces. A verb or field "*" covers any other.
+	Permissions []string
 }
 
 // DeleteRoleBinding deletes a role binding.

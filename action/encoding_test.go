@@ -92,7 +92,7 @@ func drawBody(t *rapid.T, parent container) action.Body {
 			}
 		},
 		func() action.Body {
-			return &action.PutRoleBinding{Namespace: optional(), Name: name(), Role: optional(), SubjectNamespaces: drawList(t, name), AllNamespaces: flag()}
+			return &action.PutRoleBinding{Namespace: optional(), Name: name(), Role: optional(), SubjectNamespaces: drawList(t, name), AllNamespaces: flag(), Permissions: drawList(t, name)}
 		},
 		func() action.Body {
 			return &action.PutNamespace{Name: name(), Tenant: optional(), Labels: labels(), System: flag()}

@@ -16,10 +16,10 @@ type schema struct {
 	// A field's Protocol Buffers number is its index plus 1, and blocks store fields in this order: a new field goes
 	// at the end and needs a new block format version.
 	fields []field
-	// denseCount is the number of leading fields without sinceFormat4 or sinceFormat5.
+	// denseCount is the number of leading fields that every format stores.
 	denseCount int
-	// format4Count is the number of leading fields without sinceFormat5.
-	format4Count int
+	// format4Count and format5Count are the numbers of leading fields that those formats can store.
+	format4Count, format5Count int
 	// container is set for a message that consists of one body.
 	container containers
 	// size is that of the Go struct.
@@ -73,6 +73,7 @@ const (
 	unitMap                             // labels whose values are display units
 	sinceFormat4                        // a field that blocks store only if it is set, and those of format 3 never
 	sinceFormat5                        // the same, and a block that stores one has format 5
+	sinceFormat6                        // the same for format 6
 )
 
 // defineSchema returns the schema of T. listFields describes the fields of the T that it gets. check may be nil.
@@ -83,11 +84,14 @@ func defineSchema[T any](listFields func(*T) []field, check func(*T) error) *sch
 		f := &s.fields[index]
 		f.offset, f.context = f.offset-uintptr(unsafe.Pointer(prototype)), registerFieldName(f.name)
 		f.key = newKeyPattern(f.name)
-		if f.flags&(sinceFormat4|sinceFormat5) == 0 {
+		if f.flags&(sinceFormat4|sinceFormat5|sinceFormat6) == 0 {
 			s.denseCount = index + 1
 		}
-		if f.flags&sinceFormat5 == 0 {
+		if f.flags&(sinceFormat5|sinceFormat6) == 0 {
 			s.format4Count = index + 1
+		}
+		if f.flags&sinceFormat6 == 0 {
+			s.format5Count = index + 1
 		}
 	}
 	if body, isBody := any(prototype).(Body); isBody {

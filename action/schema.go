@@ -214,6 +214,7 @@ var putRoleBindingSchema = defineSchema(func(m *PutRoleBinding) []field {
 		newField("role", optional, &m.Role),
 		newField("subject_namespaces", required, &m.SubjectNamespaces),
 		newField("all_namespaces", optional, &m.AllNamespaces),
+		newField("permissions", required|sinceFormat6, &m.Permissions),
 	}
 }, nil)
 

@@ -1369,6 +1369,7 @@ components:
             role: {type: string}
             subject_namespaces: {$ref: "#/components/schemas/Strings"}
             all_namespaces: {type: boolean}
+            permissions: {$ref: "#/components/schemas/Strings"}
     Selector:
       type: object
       properties:

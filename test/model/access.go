@@ -2,6 +2,7 @@ package model
 
 import (
 	"slices"
+	"strings"
 
 	"github.com/to-harbor/plimsoll/api"
 )
@@ -30,6 +31,9 @@ func (l *Ledger) measureRoleBindings(m *measurement) {
 			grantees.addIf(m.owners[namespace] != "" && m.owners[namespace] != owner, m.owners[namespace])
 		}
 		m.grantees[key] = grantees
+		if len(grantees) > 0 {
+			m.permissions[key] = binding.Permissions
+		}
 		m.conditions.addIf(len(grantees) > 0, newBindingCondition(key))
 	}
 }
@@ -37,6 +41,8 @@ func (l *Ledger) measureRoleBindings(m *measurement) {
 func (c *comparison) evaluateRoleBindings() {
 	for key, grantees := range c.after.grantees {
 		binding, former := c.roleBindings[key], c.before.grantees[key]
+		hasWiderRole := len(c.before.permissions[key]) > 0 && !coversPermissions(c.before.permissions[key], c.after.permissions[key])
+		c.broken.addIf(hasWiderRole && !c.adoptedNamespaces[key.namespace], newBindingCondition(key).Rule)
 		if c.adoptedNamespaces[key.namespace] || former[everyTenant] {
 			continue
 		}
@@ -47,6 +53,26 @@ func (c *comparison) evaluateRoleBindings() {
 		}
 		c.broken.addIf(isWider, newBindingCondition(key).Rule)
 	}
+}
+
+// coversPermissions compares each verb of permissions with each one of former, field by field.
+func coversPermissions(former, permissions []string) bool {
+	expand := func(permissions []string) (grants [][]string) {
+		for _, permission := range permissions {
+			fields := strings.SplitN(permission, " ", 5)
+			for verb := range strings.SplitSeq(fields[0], ",") {
+				if permission != "none" {
+					grants = append(grants, append([]string{verb}, fields[1:]...))
+				}
+			}
+		}
+		return grants
+	}
+	return !slices.ContainsFunc(expand(permissions), func(grant []string) bool {
+		return !slices.ContainsFunc(expand(former), func(covering []string) bool {
+			return slices.EqualFunc(covering, grant, func(a, b string) bool { return a == "*" || a == b })
+		})
+	})
 }
 
 func (l *Ledger) hasDedicatedHostAccess(placed *pod) bool {

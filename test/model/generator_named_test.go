@@ -18,6 +18,7 @@ var (
 	namedCounter    = rapid.SampledFrom([]string{"hami/node0/card", "hami/node0/card", "counter1", "counter1", "counter2", "counter3"})
 	optionalNode    = rapid.SampledFrom([]string{"node0", "node1", ""})
 	bindingScope    = rapid.SampledFrom([]string{"ns0", "ns1", "ns2", ""})
+	rolePermission  = rapid.SampledFrom([]string{"none", "get - pods", "get,list - pods", "* - pods", "get - *", "list * secrets", "* * *"})
 	roleBindingName = rapid.SampledFrom([]string{"binding0", "binding1"})
 )
 
@@ -128,6 +129,7 @@ func (s *source) drawExtendedBody(t *rapid.T, kind action.Kind) action.Body {
 		return &action.PutRoleBinding{
 			Namespace: bindingScope.Draw(t, "namespace"), Name: roleBindingName.Draw(t, "name"), Role: "edit",
 			SubjectNamespaces: listOf(namespaceName, 3).Draw(t, "subject_namespaces"), AllNamespaces: rarelyTrue.Draw(t, "all_namespaces"),
+			Permissions: listOf(rolePermission, 2).Draw(t, "permissions"),
 		}
 	case action.KindDeleteRoleBinding:
 		return &action.DeleteRoleBinding{Namespace: bindingScope.Draw(t, "namespace"), Name: roleBindingName.Draw(t, "name")}

@@ -36,6 +36,8 @@ type measurement struct {
 	named         namedMeasurement
 	// grantees has the tenants, or everyTenant, that each role binding must not reach and does.
 	grantees map[policyKey]set[string]
+	// permissions has those of each role binding with a grantee.
+	permissions map[policyKey][]string
 	// hostConditions has the condition of each pod of a tenant that has host access.
 	hostConditions map[string]Condition
 	conditions     set[Condition]
@@ -78,7 +80,7 @@ func (l *Ledger) measureState() *measurement {
 		owners: map[string]string{}, ignoredOwners: map[string]string{}, nodes: map[string]*action.PutNode{}, poolTenants: map[string]string{},
 		pods: map[string]pod{}, entries: map[*entry]entryState{}, claimOf: map[*entry]string{}, identities: set[*identity]{},
 		admissions: set[admission]{}, hasAllPodsPolicy: set[string]{}, openPodCounts: map[string]int{}, grantees: map[policyKey]set[string]{},
-		hostConditions: map[string]Condition{}, conditions: set[Condition]{},
+		permissions: map[policyKey][]string{}, hostConditions: map[string]Condition{}, conditions: set[Condition]{},
 	}
 	for name, node := range l.nodes {
 		m.nodes[name] = node.body

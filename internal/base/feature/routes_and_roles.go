@@ -11,3 +11,12 @@ const (
 	// SandboxAddresses gives a pod no hold on a loopback, link-local or unspecified address, and none after it has lost its sandbox.
 	SandboxAddresses Gate = Release031
 )
+
+// The gates of role bindings.
+const (
+	// BlockFormat6 admits the action fields that a node of release 0.3.0 cannot decode.
+	BlockFormat6 Gate = Release031
+	// RolePermissions has the agent state the permissions of a binding, so that a wider role is a further violation. It also counts
+	// the resources of aggregated APIs, and exempts what software publishes to every user.
+	RolePermissions Gate = Release031
+)

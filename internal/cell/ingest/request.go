@@ -149,6 +149,9 @@ func encodeShare(actions []*action.Action) *share {
 		if action.HasFormat5Fields(batch.Block) {
 			s.featureVersion = max(s.featureVersion, uint64(feature.BlockFormat5))
 		}
+		if action.HasFormat6Fields(batch.Block) {
+			s.featureVersion = max(s.featureVersion, uint64(feature.BlockFormat6))
+		}
 	}
 	return s
 }

@@ -95,7 +95,10 @@ type RoleBindingView interface {
 	NamesAllNamespaces() bool
 	// ListGrantees returns the sorted owners of the namespaces of its subjects, other than its own.
 	ListGrantees() []string
-	// IsWidened reports whether it reaches a tenant that it did not reach before the action, other than by an adoption.
+	// FindGainedPermission returns a permission that its role did not have before the action, or "".
+	FindGainedPermission() string
+	// IsWidened reports whether it reaches a tenant that it did not reach before the action, other than by an adoption, or
+	// did reach one and has gained a permission.
 	IsWidened() bool
 }
 

@@ -59,12 +59,19 @@ func (v *roleBindingView) NamesAllNamespaces() bool { return v.after.AllNamespac
 
 func (v *roleBindingView) ListGrantees() []string { return v.after.grantees }
 
+func (v *roleBindingView) FindGainedPermission() string {
+	return strings.Clone(action.FindGainedPermission(v.before.Permissions, v.after.Permissions))
+}
+
 func (v *roleBindingView) IsWidened() bool {
 	if v.adoptions.Has(v.after.Namespace) {
 		return false
 	}
 	// A binding in a namespace without an owner reached no other tenant.
 	wasEvaluated := v.before.Namespace == "" || v.before.owner != ""
+	if wasEvaluated && (v.before.AllNamespaces || len(v.before.grantees) > 0) && v.FindGainedPermission() != "" {
+		return true
+	}
 	if wasEvaluated && v.before.AllNamespaces {
 		return false
 	}
@@ -76,7 +83,11 @@ func (v *roleBindingView) IsWidened() bool {
 }
 
 func (t *roleBindingTracker) encodeBinding(b *roleBinding) string {
-	return t.value.Reset().WriteStrings(b.Role).WriteList(b.SubjectNamespaces).WriteFlag(b.AllNamespaces).WriteStrings(b.owner).WriteList(b.grantees).String()
+	t.value.Reset().WriteStrings(b.Role).WriteList(b.SubjectNamespaces).WriteFlag(b.AllNamespaces).WriteStrings(b.owner).WriteList(b.grantees)
+	if len(b.Permissions) > 0 {
+		t.value.WriteList(b.Permissions)
+	}
+	return t.value.String()
 }
 
 func decodeRoleBinding(key, value string) (roleBinding, error) {
@@ -87,6 +98,9 @@ func decodeRoleBinding(key, value string) (roleBinding, error) {
 			SubjectNamespaces: reader.ReadList(), AllNamespaces: reader.ReadFlag(),
 		},
 		owner: reader.ReadString(), grantees: reader.ReadList(),
+	}
+	if reader.HasFields() {
+		decoded.Permissions = reader.ReadList()
 	}
 	return decoded, reader.Finish()
 }

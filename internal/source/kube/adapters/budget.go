@@ -151,6 +151,10 @@ func computeBodySize(body action.Body) int {
 		for _, charge := range typed.Charges {
 			size += bodyUnits + len(charge.Counter) + len(charge.Amounts)*readUnits
 		}
+	case *action.PutRoleBinding:
+		for _, permission := range typed.Permissions {
+			size += len(permission)
+		}
 	case *action.PutPolicy:
 		for _, selector := range typed.FromNamespaces {
 			size += (1 + len(selector.MatchLabels)) * readUnits

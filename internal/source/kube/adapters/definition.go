@@ -16,6 +16,8 @@ import (
 var (
 	// namespacedDefinitions has the keys "plural.group", "plural.*" and "*.group" for each namespaced custom kind.
 	namespacedDefinitions = NewIndex[struct{}]("namespaced definitions")
+	// definedGroups has the API group of each definition.
+	definedGroups = NewIndex[struct{}]("defined groups")
 	// establishedDefinitions has the name of each definition whose kind is served.
 	establishedDefinitions = NewIndex[struct{}]("established definitions")
 )
@@ -30,6 +32,7 @@ func init() {
 func adaptDefinition(c *Context, object commit.Object) {
 	definition := commit.ParseDefinition(object)
 	plural, group, _ := strings.Cut(object.GetName(), ".")
+	definedGroups.Publish(c, group, struct{}{})
 	if definition.IsNamespaced() {
 		for _, key := range []string{object.GetName(), plural + ".*", "*." + group} {
 			namespacedDefinitions.Publish(c, key, struct{}{})

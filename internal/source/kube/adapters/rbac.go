@@ -27,14 +27,15 @@ type roleReach uint8
 
 const (
 	reachesNothing roleReach = iota
+	// reachesUnknown has a resource whose scope no object shows.
+	reachesUnknown
+	// reachesPublishedObjects reaches only namespaced resources that software opens to every user.
+	reachesPublishedObjects
 	// reachesNamespaceObjects creates or changes Namespace objects, and reaches nothing else.
 	reachesNamespaceObjects
 	// reachesTenants reaches namespaced objects or allows escalation.
 	reachesTenants
 )
-
-// clusterRoleReaches maps the name of a ClusterRole to its reach.
-var clusterRoleReaches = NewIndex[roleReach]("cluster role reaches")
 
 // namespacedResources lists the built-in namespaced resources of each API group. localsubjectaccessreviews is left out,
 // because it reveals no more than subjectaccessreviews.
@@ -84,11 +85,7 @@ func init() {
 	register(Adapter{Name: "cluster role bindings", Rules: []api.Rule{api.RuleClusterRoleBinding}, Handlers: []Handler{
 		OnObject(commit.ClusterRoleBindings, adaptClusterRoleBinding),
 		OnObject(commit.ClusterRoles, func(c *Context, role *rbacv1.ClusterRole) {
-			reach := reachesNothing
-			for index := range role.Rules {
-				reach = max(reach, computeRuleReach(c, &role.Rules[index]))
-			}
-			clusterRoleReaches.Publish(c, role.Name, reach)
+			roleGrants.Publish(c, role.Name, computeRoleGrant(c, role.Name, role.Rules))
 			if slices.ContainsFunc(role.Rules, grantsCredentials) {
 				credentialRoles.Publish(c, role.Name, struct{}{})
 			}
@@ -98,6 +95,7 @@ func init() {
 
 func adaptRoleBinding(c *Context, binding *rbacv1.RoleBinding) {
 	if body := newRoleBinding(binding, binding.RoleRef, binding.Subjects); body != nil {
+		addPermissions(c, body, binding.Namespace, binding.RoleRef)
 		c.Emit(body)
 		adaptSystemRoleBinding(c, binding, *body)
 	}
@@ -108,7 +106,18 @@ func adaptClusterRoleBinding(c *Context, binding *rbacv1.ClusterRoleBinding) {
 	if body == nil {
 		return
 	}
-	if reach, _ := clusterRoleReaches.Get(c, binding.RoleRef.Name); reach == reachesTenants || reach == reachesNamespaceObjects && binding.Name != capsuleProvisioner {
+	grant, found := roleGrants.Get(c, binding.RoleRef.Name)
+	if !found {
+		return
+	}
+	if grant.unknownGroup != "" && namesAnotherTenant(c, body) {
+		c.AddExampleGap("cluster-role-binding does not know the scope of a resource without a definition, which an aggregated API (APIService) may serve", binding.Name+" ("+grant.unknownGroup+")")
+	}
+	switch {
+	case grant.reach == reachesPublishedObjects && body.AllNamespaces:
+		c.AddObjectGap("cluster-role-binding takes it that no tenant's objects are among those that these bindings publish to every user")
+	case grant.reach >= reachesPublishedObjects && (grant.reach != reachesNamespaceObjects || binding.Name != capsuleProvisioner):
+		addPermissions(c, body, "", binding.RoleRef)
 		c.Emit(body)
 	}
 }
@@ -143,24 +152,20 @@ func newRoleBinding(binding metav1.Object, role rbacv1.RoleRef, subjects []rbacv
 
 func isWriteVerb(verb string) bool { return verb != "get" && verb != "list" && verb != "watch" }
 
-func computeRuleReach(c *Context, rule *rbacv1.PolicyRule) roleReach {
-	isWrite := slices.ContainsFunc(rule.Verbs, isWriteVerb)
-	reach := reachesNothing
-	for _, group := range rule.APIGroups {
-		isCoreGroup := group == corev1.GroupName || group == rbacv1.APIGroupAll
-		for _, name := range rule.Resources {
-			plural, _, _ := strings.Cut(name, "/")
-			switch {
-			case containsResource(namespacedResources, group, plural), namespacedDefinitions.Has(c, plural+"."+group),
-				isCoreGroup && slices.Contains(kubeletSubresources, name),
-				isWrite && (containsResource(escalatingResources, group, plural) || containsResource(escalatingResources, group, name)):
-				return reachesTenants
-			case isWrite && isCoreGroup && plural == "namespaces":
-				reach = reachesNamespaceObjects
-			}
-		}
+// computeResourceReach knows the built-in resources and those with a definition. name may have a subresource.
+func computeResourceReach(c *Context, group, name string, isWrite bool) roleReach {
+	isCoreGroup := group == corev1.GroupName || group == rbacv1.APIGroupAll
+	plural, _, _ := strings.Cut(name, "/")
+	switch {
+	case containsResource(namespacedResources, group, plural), namespacedDefinitions.Has(c, plural+"."+group),
+		isCoreGroup && slices.Contains(kubeletSubresources, name),
+		isWrite && (containsResource(escalatingResources, group, plural) || containsResource(escalatingResources, group, name)):
+		return reachesTenants
+	case isWrite && isCoreGroup && plural == "namespaces":
+		return reachesNamespaceObjects
+	default:
+		return reachesNothing
 	}
-	return reach
 }
 
 // containsResource reports whether resources has one that group and plural match, either of which may be "*".

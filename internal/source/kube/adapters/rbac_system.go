@@ -63,6 +63,7 @@ func adaptSystemRoleBinding(c *Context, binding *rbacv1.RoleBinding, body action
 	if c.Options.FeatureVersion.Has(feature.SystemRoleBindings) && slices.Contains(c.Options.SystemNamespaces, binding.Namespace) && credentialRoles.Has(c, role) {
 		// The name of a ClusterRoleBinding has no slash.
 		body.Namespace, body.Name = "", ShortenName(FormatKey(binding.Namespace, binding.Name))
+		addPermissions(c, &body, binding.Namespace, binding.RoleRef)
 		c.Emit(&body)
 	}
 }
