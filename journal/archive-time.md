@@ -16,4 +16,4 @@ None of the rejected options was built. The reasons come from working through th
 
 **Cost.** One more PUT for each segment, two more listings for each scan, and an index that is 2 s later.
 
-**Limits.** A node's own replay has no cuts, so it corrects only stamps that are still in the future. A checkpoint that is archived while the clock is over a day behind lies in an earlier day, and a replay of that day can start from it.
+A node's own replay [matches the stamps of its log](bugs/node-misdated-actions-after-a-clock-was-ahead.md) in the same way.

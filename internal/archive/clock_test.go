@@ -2,6 +2,7 @@ package archive_test
 
 import (
 	"errors"
+	"io"
 	"math/rand/v2"
 	"testing"
 	"time"
@@ -142,15 +143,39 @@ func TestArchiveOfARemovedCellExpires(t *testing.T) {
 	require.Equal(t, startTime, lastTime)
 }
 
-func TestOpenBugCheckpointOfAClockThatWasDaysBehindStartsReplaysOfThatDay(t *testing.T) {
-	f := newFixture(t)
-	f.putCheckpoint(1, startTime.Add(-time.Hour), 1)
-	f.putCheckpoint(2, startTime.Add(10*day), 2)
-	f.putCheckpoint(3, startTime.Add(-time.Minute), 3)
-	for object, err := range f.timeline.ListCheckpoints(t.Context(), f.store, startTime) {
-		require.NoError(t, err)
-		require.EqualValues(t, 3, object.Sequence, "if that is fixed, make this a regression test and remove the known issue")
-		t.Skip("expected failure: a replay of a past day starts from a later state")
+// A replay refuses a checkpoint whose own segment has a MonotonicTime after the start of its window.
+func TestScanRevealsACheckpointOfAClockThatWasDaysBehind(t *testing.T) {
+	const trueCount, behindCount, interval = 80, 5, 3 * time.Hour
+	for _, offset := range []time.Duration{12 * time.Hour, 3 * day, 8 * day} {
+		f, sequence := newFixture(t), uint64(0)
+		putNext := func(at time.Time) {
+			sequence++
+			f.putEntryAt(sequence, at)
+		}
+		for index := range trueCount {
+			putNext(startTime.Add(time.Duration(index) * interval))
+		}
+		right := f.putCheckpoint(1, startTime, 1)
+		jumpTime := startTime.Add((trueCount - 1) * interval)
+		wrongTime := jumpTime.Add(-offset - time.Hour)
+		for index := range behindCount {
+			putNext(wrongTime.Add(time.Duration(index+1-behindCount) * time.Second))
+		}
+		wrong := f.putCheckpoint(sequence, wrongTime, sequence)
+		putNext(jumpTime.Add(time.Minute))
+
+		findMonotonicTime := func(start *archive.Checkpoint, sequence uint64) (found time.Time) {
+			require.ErrorIs(t, start.ScanLog(t.Context(), f.store, wrongTime.Add(day), func(segment *archive.Segment) error {
+				if found = segment.MonotonicTime; segment.Sequence == sequence {
+					return io.EOF
+				}
+				return nil
+			}), io.EOF)
+			return found
+		}
+		require.Equal(t, jumpTime, findMonotonicTime(wrong, wrong.Sequence), offset)
+		// The earlier checkpoint reaches that time with the original segments.
+		firstLater := uint64(wrongTime.Sub(startTime)/interval) + 2
+		require.Equal(t, wrongTime.Add(time.Hour), findMonotonicTime(right, firstLater), offset)
 	}
-	require.FailNow(t, "no checkpoint is listed")
 }

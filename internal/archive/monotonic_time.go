@@ -59,6 +59,15 @@ func orderSegments(objects []Object) []orderedObject {
 	return ordered
 }
 
+// IsJumpUndone reports whether the step back from lastAhead to corrected undoes the jump forward from before to firstAhead.
+func IsJumpUndone(before, firstAhead, lastAhead, corrected time.Time) bool {
+	step := lastAhead.Sub(corrected)
+	// The jump is longer than the step by the time between the stamps, in which the nodes may have restarted.
+	surplus := firstAhead.Sub(before) - step
+	return surplus >= -MaxClockDifference/2 && surplus <= max(MaxClockDifference, step/4) && !before.After(corrected) &&
+		lastAhead.Sub(firstAhead) <= max(maxShiftedDuration, step)
+}
+
 // undoJump moves the end of run back to corrected, if it starts with a jump forward of about that size.
 func undoJump(run []*orderedObject, corrected time.Time) (isUndone bool) {
 	last := run[len(run)-1]
@@ -68,8 +77,7 @@ func undoJump(run []*orderedObject, corrected time.Time) (isUndone bool) {
 	}
 	for start := len(run) - 1; start > 0 && last.Time.Sub(run[start].monotonicTime) <= max(maxShiftedDuration, step); start-- {
 		before := run[start-1].monotonicTime
-		// The jump is longer than the step by the time between the segments, in which the nodes may have restarted.
-		if surplus := run[start].monotonicTime.Sub(before) - step; surplus < -MaxClockDifference/2 || surplus > max(MaxClockDifference, step/4) || before.After(corrected) {
+		if !IsJumpUndone(before, run[start].monotonicTime, last.Time, corrected) {
 			continue
 		}
 		for _, ahead := range run[start:] {

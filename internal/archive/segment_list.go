@@ -124,7 +124,8 @@ func (l *segmentList) fillGaps(ctx context.Context, until time.Time) error {
 	return nil
 }
 
-// findGaps returns the span of the absent sequences that follow a time up to until. endSequence is 0 if there are none.
+// findGaps returns the span of the absent sequences that follow a time up to until, or within which the time steps back
+// before the checkpoint. Only those show whether the clock was behind at it. endSequence is 0 if there are none.
 func (l *segmentList) findGaps(until time.Time, checkpointSequences map[uint64]bool) (firstSequence, endSequence uint64) {
 	previous := Object{Sequence: l.start.Sequence, Time: l.start.Time}
 	for _, object := range l.objects {
@@ -132,7 +133,11 @@ func (l *segmentList) findGaps(until time.Time, checkpointSequences map[uint64]b
 		for checkpointSequences[absent] {
 			absent++
 		}
-		if absent < object.Sequence && object.Sequence > l.start.getFirstUsefulSequence() && !previous.Time.After(until) {
+		isNeeded := object.Sequence > l.start.getFirstUsefulSequence()
+		if previous.Time.After(until) {
+			isNeeded = object.Sequence <= l.start.Sequence && object.Time.Before(previous.Time)
+		}
+		if absent < object.Sequence && isNeeded {
 			firstSequence, endSequence = cmp.Or(firstSequence, absent), object.Sequence
 		}
 		previous = object

@@ -18,8 +18,3 @@ At a load average of 150, two fault scenarios reached their timeouts in one run,
 
 Two observations have no cause yet. `TestNewClustersGoToTheirPinOrTheLeastLoadedCell` failed once at a load average above 150, and then passed 45 runs.
 In a 20-minute mix of loads with 23 node faults, one alert of the quiet cluster took 32 s.
-
-## A cursor without a generation
-
-Refusing every such cursor in a new cell would close the last case of [that bug](../requests-and-their-history.md#a-cursor-without-a-generation). It was not built.
-It would stop each reader that stores only `seq`, as the manual allows, on every new installation. The skip needs a reader that stays away until the new feed has passed its cursor; one that polls earlier gets 409.

@@ -52,6 +52,8 @@ type checkpointReplay struct {
 	// reservation and reserveCluster are nil unless the replay answers a query from the node's own logs.
 	reservation    *copyReservation
 	reserveCluster func(name string) error
+	// corrector is set in the same case, in which the replay has one log and no cuts.
+	corrector *stampCorrector
 }
 
 type replayedCluster struct {
@@ -182,7 +184,11 @@ func (r *checkpointReplay) addEntry(group int, index uint64, data []byte) error 
 	if err != nil {
 		return fmt.Errorf("entry %d of log %d: %w", index, group, err)
 	}
-	at := r.clocks[group].advance(input.Time)
+	stamp, err := r.corrector.correctStamp(index, input.Time)
+	if err != nil {
+		return err
+	}
+	at := r.clocks[group].advance(stamp)
 	if r.hasEnded[group] = at.After(r.until); r.hasEnded[group] {
 		return nil
 	}

@@ -121,6 +121,9 @@ func (h *history) replayGroup(group int, until time.Time, newObserver func(name 
 		}
 	}()
 	log := &carryingLog{Set: n.log, loop: n.Loop}
+	replay.corrector = &stampCorrector{
+		group: group, previous: h.getStartTime(), readEntries: func(index uint64) ([]replica.Entry, error) { return h.readEntries(log, group, index) },
+	}
 	index, err := h.loadGroup(replay, group)
 	if err == nil && h.start != nil {
 		log.carried, err = n.readCarriedInput(h.start)
