@@ -152,6 +152,11 @@ func (r Region) mergePorts() (merged Region) {
 	return append(merged, box{ports: newPortSet(ranges)})
 }
 
+// HasUnconstrainedBox reports whether one box of r has all connections.
+func (r Region) HasUnconstrainedBox() bool {
+	return slices.ContainsFunc(r, func(b box) bool { return len(b.constraints) == 0 && slices.Equal(b.ports, allPorts) })
+}
+
 // hasScope reports whether r has a constraint of scope.
 func (r Region) hasScope(scope Scope) bool {
 	return slices.ContainsFunc(r, func(b box) bool {
@@ -203,6 +208,16 @@ func (r Region) Project(meter Meter, scope Scope) (projected Region) {
 		}
 	}
 	return projected
+}
+
+// ProjectPorts returns the connections on the ports of r, without its constraints.
+func (r Region) ProjectPorts(meter Meter) Region {
+	r.chargeScan(meter)
+	projected := make(Region, len(r))
+	for index, b := range r {
+		projected[index].ports = b.ports
+	}
+	return projected.mergePorts()
 }
 
 // GroupByScope partitions r by its constraints in scope. The key identifies them, and is empty if there are none.

@@ -51,9 +51,6 @@ type policySet struct {
 // tally counts ordered pairs of tenants by the outcome on which Plimsoll and the oracle agree.
 type tally struct {
 	isolated, exposed, unprotected atomic.Int64
-	// openSender counts the alerts without a connection that the manual specifies: the receiver admits a sender whose egress rules
-	// reach namespaces without naming a label.
-	openSender atomic.Int64
 }
 
 func runDifferentialTest(t *testing.T, o oracle) {
@@ -72,8 +69,8 @@ func runDifferentialTest(t *testing.T, o oracle) {
 		})
 	}
 	workers.Wait()
-	t.Logf("pairs of tenants in %d sets: %d isolated, %d exposed, %d unprotected, %d with an open sender",
-		*setCount, counts.isolated.Load(), counts.exposed.Load(), counts.unprotected.Load(), counts.openSender.Load())
+	t.Logf("pairs of tenants in %d sets: %d isolated, %d exposed, %d unprotected",
+		*setCount, counts.isolated.Load(), counts.exposed.Load(), counts.unprotected.Load())
 	if !t.Failed() && *setCount >= 100 {
 		require.Greater(t, min(counts.isolated.Load(), counts.exposed.Load(), counts.unprotected.Load()), int64(*setCount/5), "the generator rarely produces one of the outcomes")
 	}
@@ -118,7 +115,7 @@ func (s policySet) String() string {
 
 // findDisagreement returns the first pair of tenants on which Plimsoll and the oracle differ, or an empty string.
 func (o oracle) findDisagreement(t *testing.T, set policySet, counts *tally) string {
-	u := newUniverse(append([]string{"robot", "default"}, o.extraAccounts...), set.teams, probeTeams)
+	u := newUniverse(append([]string{"robot", "default"}, o.extraAccounts...), set.teams)
 	decide := o.newDecider(u, set.policies)
 	// canConnect reports whether the policies in directions allow some connection between two namespaces.
 	canConnect := func(sender, receiver string, directions ...direction) bool {
@@ -149,23 +146,20 @@ func (o oracle) findDisagreement(t *testing.T, set policySet, counts *tally) str
 				continue
 			}
 			isExposed := findings[formatVerdict(api.RuleNetworkExposed, receiver, sender)]
-			var isConnected, isAdmitted, isOpen bool
+			var isConnected, isAdmitted bool
 			for _, name := range senders {
 				if canConnect(name, receiver, ingress) {
 					isAdmitted, isConnected = true, isConnected || canConnect(name, receiver, ingress, egress)
-					isOpen = isOpen || slices.ContainsFunc(sortKeys(probeTeams), func(probe string) bool { return canConnect(name, probe, egress) })
 				}
 			}
-			hasSender = hasSender || isConnected || isOpen
+			hasSender = hasSender || isConnected
 			switch {
 			case isConnected && !isExposed && !isUnprotected:
 				return fmt.Sprintf("missed violation: %s can connect to %s", sender, receiver)
-			case isExposed && !isConnected && !isOpen:
+			case isExposed && !isConnected:
 				return fmt.Sprintf("false network-exposed: %s cannot connect to %s", sender, receiver)
 			case isUnprotected && !isAdmitted:
 				return fmt.Sprintf("false network-unprotected: %s does not admit %s", receiver, sender)
-			case isExposed && !isConnected:
-				counts.openSender.Add(1)
 			case isExposed:
 				counts.exposed.Add(1)
 			case isUnprotected:

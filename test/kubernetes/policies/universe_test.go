@@ -26,9 +26,7 @@ const (
 var (
 	// Each of tenantNames is a namespace, and by default its tenant.
 	tenantNames = []string{"a", "b", "c"}
-	// probeTeams has the label team of two namespaces that only the oracles know. No policy names them or the value.
-	probeTeams = map[string]string{"probe-labelled": "other", "probe-unlabelled": ""}
-	ports      = []port{{"TCP", 79}, {"TCP", 80}, {"TCP", 81}, {"TCP", 443}, {"UDP", 79}, {"UDP", 80}, {"UDP", 81}, {"UDP", 443}, {"SCTP", 79}, {"SCTP", 80}, {"SCTP", 81}, {"SCTP", 443}}
+	ports       = []port{{"TCP", 79}, {"TCP", 80}, {"TCP", 81}, {"TCP", 443}, {"UDP", 79}, {"UDP", 80}, {"UDP", 81}, {"UDP", 443}, {"SCTP", 79}, {"SCTP", 80}, {"SCTP", 81}, {"SCTP", 443}}
 )
 
 type port struct {

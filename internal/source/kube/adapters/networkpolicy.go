@@ -194,7 +194,8 @@ func isVirtualClusterAPIRule(c *Context, policy *networkingv1.NetworkPolicy, rul
 	const apiPort = 8443
 	release := policy.Spec.PodSelector.MatchLabels["release"]
 	isOtherPort := func(port networkingv1.NetworkPolicyPort) bool {
-		return port.Port == nil || port.Port.IntVal != apiPort || port.EndPort != nil
+		return port.Port == nil || port.Port.IntVal != apiPort || port.EndPort != nil ||
+			ptr.Deref(port.Protocol, corev1.ProtocolTCP) != corev1.ProtocolTCP && hasEnforcedPolicies(c)
 	}
 	if release == "" || len(rule.Ports) == 0 || slices.ContainsFunc(rule.Ports, isOtherPort) {
 		return false

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"math"
 	"net/netip"
+	"slices"
 	"strconv"
 	"strings"
 
@@ -26,6 +27,9 @@ const maxCalicoServiceAccountBytes = 62
 
 // calicoLastOrder stands for a missing order.
 const calicoLastOrder = math.MaxFloat64
+
+// awaitedTierOrder is that of a tier for which isCalicoTierAwaited holds. It lies between defaultTier and baselineTier.
+const awaitedTierOrder = 5_000_000
 
 // calicoFamilies maps an ipVersion to its element of ipFamilies.
 var calicoFamilies = map[int]netip.Prefix{4: ipFamilies[0], 6: ipFamilies[1]}
@@ -107,6 +111,13 @@ func init() {
 	register(Adapter{Name: "Calico's tiers", Gate: orderedPoliciesGate, PartialRules: networkRules, Handlers: tierHandlers})
 }
 
+// isCalicoTierAwaited reports whether the tier name is not built in, and no agent has ever been able to read tierKind, as with the role of
+// release 0.2.0. No coverage is lost then, so the tier must hide no exposure that the other policies show.
+func isCalicoTierAwaited(c *Context, name string, tierKind *commit.Kind) bool {
+	return hasEnforcedPolicies(c) && !slices.Contains([]string{"", defaultTier.TierName, adminTier.TierName, baselineTier.TierName}, name) &&
+		!c.State.IsReadable(tierKind) && newKindSet(tierKind)&c.State.GetReadKinds() == 0
+}
+
 // findCalicoTier returns the position of the tier name, and whether it ends with a denial. isKnown is false if tierKind is
 // needed and cannot be read.
 func findCalicoTier(c *Context, name string, tierKind *commit.Kind) (position reachability.Position, isolates, isKnown bool) {
@@ -117,6 +128,9 @@ func findCalicoTier(c *Context, name string, tierKind *commit.Kind) (position re
 		return adminTier, false, true
 	case baselineTier.TierName:
 		return baselineTier, false, true
+	}
+	if isCalicoTierAwaited(c, name, tierKind) {
+		return reachability.Position{TierOrder: awaitedTierOrder, TierName: name}, true, true
 	}
 	if !c.State.IsReadable(tierKind) {
 		return reachability.Position{TierName: name}, true, false
@@ -137,6 +151,7 @@ func compileCalicoPolicy(c *Context, policy *calicoPolicy, tierKind *commit.Kind
 			return nil
 		}
 		policy.normalizeSpec(c)
+		describeNetworkSetGap(c, spec.Ingress, tierKind.Resource.Group)
 	}
 	// Such a policy applies only to hosts.
 	if spec.DoNotTrack || spec.PreDNAT {
@@ -174,6 +189,12 @@ func compileCalicoPolicy(c *Context, policy *calicoPolicy, tierKind *commit.Kind
 		for _, rule := range rules {
 			if verdict, isKnown := adminVerdicts[rule.Action]; rule.Action != "Log" {
 				compiled.Rules = appendRule(c, compiled.Rules, verdict, isKnown, rule.compile(c, blockRule{policy.Namespace, compiled.Direction, verdict}))
+			}
+		}
+		if isCalicoTierAwaited(c, spec.Tier, tierKind) {
+			c.AddObjectGap("Calico's tiers cannot be read, so some policies are taken to follow the default tier, to isolate their pods and to allow all their egress")
+			if compiled.Direction == reachability.Egress {
+				compiled.Position.TierOrder, compiled.Rules = 0, []reachability.Rule{{Verdict: reachability.Allow, Match: reachability.Everything}}
 			}
 		}
 		policies = append(policies, compiled)

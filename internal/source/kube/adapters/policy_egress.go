@@ -18,7 +18,8 @@ import (
 // This file removes the senders whose egress rules stop them from the ones that a namespace admits.
 //
 // A tenant's namespace is confined if its pods, whatever their labels, can send to other tenants only through rules that name a
-// label of the receiving namespace. Those rules are its grants. Any other namespace is open, and can send everything everywhere.
+// label of the receiving namespace. Those rules are its grants. Any other namespace is open, and can send everything everywhere,
+// unless policy_limited_senders.go finds a limit.
 // No function reads all pairs of namespaces: a receiver gets the grants under its own labels, and equal selectors share a query.
 
 // maxOpenSenders bounds the open senders that a put_policy lists by name.
@@ -44,6 +45,7 @@ type sender struct {
 	isConfined, hasPods bool
 	// isNetworkUnknown is the result of the function of that name.
 	isNetworkUnknown bool
+	limits           []sendLimit
 }
 
 // grant is connections that the egress rules of a confined namespace allow. Their subject is the receiver.
@@ -69,8 +71,9 @@ type senderQuery struct {
 type senderSummary struct {
 	// tenants and confinedTenants have up to two of the tenants of all the namespaces, and of the confined ones.
 	tenants, confinedTenants []string
-	// open has the names and tenants of up to maxOpenSenders+1 open namespaces.
-	open [][2]string
+	// open has the names and tenants of up to maxOpenSenders+1 open namespaces that are in none of groups.
+	open   [][2]string
+	groups []senderGroup
 }
 
 var (
@@ -158,9 +161,13 @@ func answerSenderQuery(c *Context, query senderQuery) {
 			case isConfined && len(summary.confinedTenants) < 2 && isSelected(namespace.tenantNamespace):
 				addTenant(&summary.confinedTenants, namespace.tenant)
 			case !isConfined && (namespace.hasPods || !query.needsPods) && len(summary.open) <= maxOpenSenders && isSelected(namespace.tenantNamespace):
-				summary.open = append(summary.open, [2]string{namespace.name, namespace.tenant})
+				summary.addOpenSender(&namespace)
 			}
 		}
+	}
+	// With that many open senders, the groups change no result, and need not evaluate the receivers again.
+	if len(summary.open) > maxOpenSenders {
+		summary.groups = nil
 	}
 	senderSummaries.Publish(c, c.Subject, summary)
 }
@@ -192,10 +199,11 @@ func publishSender(c *Context, object *corev1.Namespace) {
 	}
 	isConfined := confinedNamespaces.Has(c, namespace.name)
 	hasUnknownNetwork := isNetworkUnknown(c, namespace.name)
-	published := sender{namespace, isConfined, !isConfined && populatedNamespaces.Has(c, namespace.name), hasUnknownNetwork}
+	limits, isLimited := sendLimits.Get(c, namespace.name)
+	published := sender{namespace, isConfined, !isConfined && populatedNamespaces.Has(c, namespace.name), hasUnknownNetwork, limits}
 	for _, key := range keys {
 		senders.Publish(c, key, published)
-		if isConfined || hasUnknownNetwork {
+		if isConfined || isLimited || hasUnknownNetwork {
 			confinedLabels.Publish(c, key, struct{}{})
 		}
 		for _, granted := range grants.List(c, key) {
@@ -212,7 +220,7 @@ func publishSender(c *Context, object *corev1.Namespace) {
 	}
 }
 
-// publishGrants reports whether policies confine namespace, and if so publishes its grants. Unknown egress is open.
+// publishGrants reports whether policies confine namespace, and publishes its grants if they confine or limit it. Unknown egress is open.
 func publishGrants(c *Context, namespace tenantNamespace, policies []reachability.Policy) (isConfined bool) {
 	plan := reachability.NewPlan(c, reachability.Upper, policies)
 	allowed, isComplete := plan.FindUnrestricted(c)
@@ -225,6 +233,7 @@ func publishGrants(c *Context, namespace tenantNamespace, policies []reachabilit
 		return false
 	}
 	named, namedCount := map[string]reachability.Region{}, 0
+	var open reachability.Region
 	for index := range allowed {
 		part := allowed[index : index+1]
 		if partKeys, isOpen := listGrantKeys(c, namespace.tenant, part); !isOpen {
@@ -234,16 +243,22 @@ func publishGrants(c *Context, namespace tenantNamespace, policies []reachabilit
 				named[key] = append(named[key], part...)
 			}
 		} else if rest, _ := part.Intersect(c, nonDNSConnections); len(rest) > 0 {
-			return false
+			if !c.Options.FeatureVersion.Has(feature.LimitedSenders) || part.HasUnconstrainedBox() {
+				return false
+			}
+			open = append(open, part...)
 		}
 	}
-	if namedCount < len(allowed) {
+	if len(open) > 0 && !publishSendLimits(c, namespace.name, open) {
+		return false
+	}
+	if namedCount+len(open) < len(allowed) {
 		c.AddExampleGap("network-exposed and network-unprotected ignore egress rules for DNS, although they reach port 53 or pods with the label k8s-app=kube-dns in every namespace; senders", namespace.name)
 	}
 	for _, key := range slices.Sorted(maps.Keys(named)) {
 		grants.Publish(c, key, newGrant(c, namespace, named[key]))
 	}
-	return true
+	return len(open) == 0
 }
 
 // newGrant returns the grant of allowed, whose receivers share one key. They evaluate it at the cost of their own tenant, so a large
@@ -293,11 +308,12 @@ func selectSenders(c *Context, namespace string, allowed reachability.Region, re
 	if receiver != nil && len(admitted) > 1 && allowed.CoversScope(c, reachability.PeerNamespace) {
 		admitted = []action.Selector{{}}
 	}
+	filter := &senderFilter{namespace: namespace, allowed: allowed, receiver: receiver}
 	for _, selector := range admitted {
 		if slices.Contains(selector.MatchLabels, action.Label{Key: corev1.LabelMetadataName, Value: namespace}) {
 			continue
 		}
-		if open, hasConfined := listOpenSenders(c, namespace, selector, receiver == nil); hasConfined {
+		if open, hasConfined := listOpenSenders(c, filter, selector); hasConfined {
 			names, hasConfinedSender = append(names, open...), true
 		} else {
 			selectors = append(selectors, selector)
@@ -319,23 +335,28 @@ func selectSenders(c *Context, namespace string, allowed reachability.Region, re
 	return append(selectors, matchNamespaces(names...).GetRegion(reachability.Lower).ListSelectors(c, reachability.PeerNamespace)...)
 }
 
-// listOpenSenders returns the open namespaces that selector matches, of other tenants than that of namespace. It returns false if
-// selector can stand for them, because it matches no confined one. needsNetwork is that of senderQuery.
-func listOpenSenders(c *Context, namespace string, selector action.Selector, needsNetwork bool) (names []string, hasConfined bool) {
+// listOpenSenders returns the open namespaces that selector matches and filter keeps, of other tenants than the receiver's. It returns
+// false if selector can stand for them, because it matches none that is confined or that filter omits.
+func listOpenSenders(c *Context, filter *senderFilter, selector action.Selector) (names []string, hasConfined bool) {
+	namespace := filter.namespace
 	// Where tenants are isolated at the sender, a new namespace is open until it gets its policy, which precedes its pods.
-	query := senderQuery{selector: selector, needsPods: confinedNamespaces.Has(c, namespace), needsNetwork: needsNetwork}
+	query := senderQuery{selector: selector, needsPods: confinedNamespaces.Has(c, namespace), needsNetwork: filter.receiver == nil}
 	if !mayHaveConfinedSenders(c, query) {
 		return nil, false
 	}
 	owner, summary := getOwner(c, namespace), querySenders(c, query)
-	if owner == "" || !hasOtherTenant(summary.confinedTenants, owner) {
+	if owner == "" {
 		return nil, false
 	}
-	if len(summary.open) > maxOpenSenders {
+	limited, hasOmitted := filter.selectMembers(c, summary.groups, owner)
+	if !hasOmitted && !hasOtherTenant(summary.confinedTenants, owner) {
+		return nil, false
+	}
+	if len(summary.open)+len(limited) > maxOpenSenders {
 		c.AddExampleGap(openSendersGap+"; namespaces", namespace)
 		return nil, false
 	}
-	for _, open := range summary.open {
+	for _, open := range slices.Concat(summary.open, limited) {
 		if open[1] != owner {
 			names = append(names, open[0])
 		}

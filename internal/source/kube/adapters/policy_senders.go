@@ -13,7 +13,7 @@ import (
 var openSendersGap = fmt.Sprintf("network-exposed ignores egress rules where a policy admits over %d namespaces that have none", maxOpenSenders)
 
 var (
-	// confinedLabels has the keys of listLabelKeys for each sender that is confined or has an unknown network.
+	// confinedLabels has the keys of listLabelKeys for each sender that is confined or limited, or has an unknown network.
 	confinedLabels = NewIndex[struct{}]("labels of confined namespaces")
 	// listableSenders has the key of each senderQuery for all namespaces whose answer lists the open ones.
 	listableSenders = NewIndex[struct{}]("listable senders")
@@ -25,7 +25,7 @@ func publishListableSenders(c *Context) {
 		return
 	}
 	for _, query := range []senderQuery{{}, {needsPods: true}, {needsNetwork: true}, {needsPods: true, needsNetwork: true}} {
-		if summary := querySenders(c, query); len(summary.open) <= maxOpenSenders && len(summary.confinedTenants) > 0 {
+		if summary := querySenders(c, query); len(summary.open) <= maxOpenSenders && len(summary.confinedTenants)+len(summary.groups) > 0 {
 			listableSenders.Publish(c, query.formatKey(), struct{}{})
 		} else if len(summary.confinedTenants) > 0 && !query.needsPods {
 			c.AddGap(openSendersGap + ", as one that admits all does")
