@@ -29,6 +29,10 @@ func TestValueThatWouldBeMisreadIsRefusedWithItsLine(t *testing.T) {
 		"fleet_limits: [{name: a, limit: 80GB}]":          `line 1: limit is "80GB"`,
 		"fleet_limits: [{name: a, limit: 1e-999999999}]":  "line 1: limit: ",
 		"rules:\n\thost-access: {}":                       "line 2 is indented with a tab",
+		"rules:\n\u00a0 host-access: {mode: record}":      "line 2 has a no-break",
+		"rules:\u00a0{host-access: {mode: record}}":       "line 1 has a no-break",
+		"receivers:\n-\u00a0name: a":                      "line 2 has a no-break",
+		"```yaml\nrules: {}\n```":                         "line 1 is a Markdown code fence",
 		"receivers: {name: a}":                            `line 1: "receivers" must be a list`,
 		"oversubscription: [{resource: cpu, ratio: inf}]": "expected a number",
 	} {

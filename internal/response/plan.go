@@ -13,8 +13,12 @@ import (
 	"github.com/to-harbor/plimsoll/internal/engine/rules"
 )
 
-// maxPruningTrials bounds the copies of the ledger on which a plan is tried without one of its pods.
-const maxPruningTrials = 32
+const (
+	// maxPruningTrials bounds the copies of the ledger on which a plan is tried without one of its pods.
+	maxPruningTrials = 32
+	// maxPlannedConditions bounds the memory of a plan. Plan.UnlistedCount includes the further conditions.
+	maxPlannedConditions = 20_000
+)
 
 // Plan is the cordons and evictions for one incident, with their outcome in the ledger.
 type Plan struct {
@@ -48,6 +52,8 @@ type Pod struct {
 	// unless IsRoleUnknown says that the order of the charges is not known.
 	IsOffender    bool `json:"offender"`
 	IsRoleUnknown bool `json:"role_unknown,omitempty"`
+	// MayHaveFinished reports a pod that the plan knows only by a charge that lasts until its deletion.
+	MayHaveFinished bool `json:"-"`
 }
 
 // Condition is a standing condition of the incident.
@@ -147,40 +153,42 @@ func BuildPlan(incident *api.Incident, state []byte, history History) (*Plan, er
 }
 
 func (p *planner) findConditions(s *simulation) {
-	p.Cluster, p.Version = p.incident.Cluster, s.Version()
-	scopes, findings := newScopeSet(p.incident), slices.DeleteFunc(s.Findings(), func(finding api.Finding) bool { return finding.Excepted })
-	var keys []api.ConditionKey
-	isSelected := map[api.ConditionKey]bool{}
-	selectKey := func(key api.ConditionKey) {
-		if !isSelected[key] {
-			keys, isSelected[key] = append(keys, key), true
-		}
-	}
-	for _, finding := range findings {
-		p.Cluster = finding.Cluster
-		if scopes.contains(&finding.Evidence) {
-			selectKey(getConditionKey(&finding.Evidence))
-		}
-	}
-	p.UnlistedCount, p.lookup.epoch = p.incident.ActiveCount, p.Cluster
+	p.Cluster, p.Version, p.UnlistedCount = p.incident.Cluster, s.Version(), p.incident.ActiveCount
+	var listedKeys, keys []api.ConditionKey
+	var omittedRules []api.Rule
 	for _, listed := range p.incident.Subjects {
 		switch {
 		case !listed.Active || rules.Find(listed.Rule) == nil: // An incident such as cluster-unchecked has no condition in the ledger.
+			continue
 		case listed.Subject != (api.Subject{}):
-			p.UnlistedCount--
-			selectKey(rules.NewConditionKey(listed.Rule, listed.Subject))
+			listedKeys = append(listedKeys, rules.NewConditionKey(listed.Rule, listed.Subject))
 		default:
 			// It stands for the subjects that an alert omits, and is active while any condition of its rule is.
-			p.UnlistedCount--
-			for _, finding := range findings {
-				if hasConditionOf(listed.Rule, &finding) {
-					selectKey(getConditionKey(&finding.Evidence))
-				}
-			}
+			omittedRules = append(omittedRules, listed.Rule)
 		}
+		p.UnlistedCount--
 	}
 	p.UnlistedCount = max(p.UnlistedCount, 0)
-	for _, key := range keys {
+	scopes := newScopeSet(p.incident)
+	for finding := range s.scanFindings {
+		p.Cluster = finding.Cluster
+		isOmitted := slices.ContainsFunc(omittedRules, func(rule api.Rule) bool { return hasConditionOf(rule, finding) })
+		if !isOmitted && !scopes.contains(&finding.Evidence) {
+			continue
+		}
+		if key := getConditionKey(&finding.Evidence); len(keys) < maxPlannedConditions {
+			keys = append(keys, key)
+		} else if !slices.Contains(listedKeys, key) {
+			p.UnlistedCount++
+		}
+	}
+	p.lookup.epoch = p.Cluster
+	isSelected := map[api.ConditionKey]bool{}
+	for _, key := range append(keys, listedKeys...) {
+		if isSelected[key] {
+			continue
+		}
+		isSelected[key] = true
 		if finding, isStanding := s.InspectCondition(key); isStanding {
 			p.findings = append(p.findings, finding)
 		}
@@ -254,8 +262,12 @@ func (p *planner) listHolders(s *simulation, finding *api.Finding) (holders []ch
 	for _, holder := range listed {
 		added := charge{pods: s.listPods(finding.Subject, holder), amount: holder.Charge, version: holder.Version, holder: holder}
 		for _, id := range added.pods {
-			pod, _ := s.FindPod(id)
-			p.pods[id] = Pod{UID: id, Namespace: pod.Namespace, Name: cmp.Or(pod.Name, id), Node: pod.Node, Tenant: pod.Tenant}
+			if pod, isLive := s.FindPod(id); isLive {
+				p.pods[id] = Pod{UID: id, Namespace: pod.Namespace, Name: cmp.Or(pod.Name, id), Node: pod.Node, Tenant: pod.Tenant}
+			} else if known, isKnown := p.pods[id]; !isKnown || known.MayHaveFinished {
+				name, _ := getUnboundPodName(finding.Subject, holder)
+				p.pods[id] = Pod{UID: id, Namespace: holder.Namespace, Name: name, Tenant: holder.Tenant, MayHaveFinished: finding.Subject.Resource == podCountResource}
+			}
 		}
 		holders = append(holders, added)
 	}

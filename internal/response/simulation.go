@@ -15,6 +15,12 @@ import (
 	"github.com/to-harbor/plimsoll/internal/engine/offline/export"
 )
 
+const (
+	findingPageSize = 1000
+	// podCountResource is the only resource of a quota that a finished pod is charged for.
+	podCountResource = "count/pods"
+)
+
 // simulation is a private copy of a ledger, to which evictions are applied as the agent would report them.
 type simulation struct {
 	*ledger.Ledger
@@ -42,13 +48,34 @@ func simulate(state []byte, run func(*simulation)) error {
 	return err
 }
 
+// scanFindings yields the findings that no exception covers, and keeps only a page of them in memory.
+func (s *simulation) scanFindings(yield func(*api.Finding) bool) {
+	query := ledger.FindingQuery{Limit: findingPageSize}
+	for isLastPage := false; !isLastPage; isLastPage = query.After == "" {
+		var findings []api.Finding
+		findings, query.After = s.ListFindings(query)
+		for index := range findings {
+			if !findings[index].Excepted && !yield(&findings[index]) {
+				return
+			}
+		}
+	}
+}
+
+// getUnboundPodName returns the pod of a quota's holder that the agent calls "pod NAME". A quota charges a pod from its creation,
+// but the ledger has only bound pods.
+func getUnboundPodName(subject api.Subject, holder api.Holder) (name string, isPod bool) {
+	name, isPod = strings.CutPrefix(holder.Name, "pod ")
+	return name, isPod && subject.Family == string(action.FamilyQuota) && strings.Contains(holder.Holder, "/")
+}
+
 // getHolderPod returns the pod of a holder that the agent names UID/PURPOSE. For any other holder the result is no live pod.
 func getHolderPod(holder string) string {
 	pod, _, _ := strings.Cut(holder, "/")
 	return pod
 }
 
-// listPods returns the live pods that must all end for the charge of holder on subject to end. It is empty if no eviction ends that.
+// listPods returns the pods that must all end for the charge of holder on subject to end. It is empty if no eviction ends that.
 func (s *simulation) listPods(subject api.Subject, holder api.Holder) []string {
 	pod := holder.Pod
 	switch {
@@ -59,7 +86,8 @@ func (s *simulation) listPods(subject api.Subject, holder api.Holder) []string {
 	case pod == "":
 		return s.ListClaimPods(holder.Claim)
 	}
-	if _, isLive := s.FindPod(pod); isLive {
+	_, isLive := s.FindPod(pod)
+	if _, isPod := getUnboundPodName(subject, holder); isLive || isPod {
 		return []string{pod}
 	}
 	return nil
@@ -87,9 +115,9 @@ func (s *simulation) evictPods(pods []string) {
 	var changes []action.Body
 	var claims []string
 	for _, id := range pods {
-		pod, _ := s.FindPod(id)
-		claims = append(claims, pod.Claims...)
-		changes = append(changes, &action.Unbind{Pod: id})
+		if pod, isLive := s.FindPod(id); isLive {
+			claims, changes = append(claims, pod.Claims...), append(changes, &action.Unbind{Pod: id})
+		}
 		for _, holder := range s.podHolders[id] {
 			changes = append(changes, &action.DeleteCharges{Holder: holder})
 		}

@@ -19,6 +19,7 @@ import (
 	"github.com/to-harbor/plimsoll/api"
 	"github.com/to-harbor/plimsoll/internal/response"
 	"github.com/to-harbor/plimsoll/internal/response/eviction"
+	"github.com/to-harbor/plimsoll/internal/source/kube/kubetest"
 	"github.com/to-harbor/plimsoll/test/harness"
 	"github.com/to-harbor/plimsoll/test/kubernetes/controlplane"
 )
@@ -54,12 +55,7 @@ func TestRemediateClearsOvercommitOfScheduler(t *testing.T) {
 	alerts := e.listAlerts(apiServerCluster)
 	require.Len(t, alerts, 1)
 	id := alerts[0].ID + ":" + string(api.RuleCounterOvercommit)
-	for _, cellNode := range e.nodeClients {
-		controlplane.WaitForSuccess(t, func() error {
-			_, err := cellNode.Incident(t.Context(), id)
-			return err
-		})
-	}
+	e.waitForIncidentOnAllNodes(id)
 	ctx, core := t.Context(), e.Client.CoreV1()
 	getPod := func(namespace, name string) *corev1.Pod {
 		pod, err := core.Pods(namespace).Get(ctx, name, metav1.GetOptions{})
@@ -123,4 +119,33 @@ func TestRemediateClearsOvercommitOfScheduler(t *testing.T) {
 	t.Log(stdout)
 	require.Regexp(t, fmt.Sprintf(`(?s)began +%s .*kube-scheduler.*likely cause.*ended .*globex +claim globex/holder-gpu-1 +60Gi +victim`, alerts[0].ID), stdout)
 	require.NotContains(t, stdout, "no known end")
+}
+
+// No controller states the quota's status, so admission does not enforce it.
+func TestRemediateEvictsAnUnscheduledOffenderOfAQuota(t *testing.T) {
+	t.Parallel()
+	e := startEnvironment(t, controlplane.Options{})
+	e.CreateObjects(controlplane.ParseManifest(t, `{apiVersion: v1, kind: ResourceQuota, metadata: {name: cpu, namespace: acme}, spec: {hard: {requests.cpu: 2}}}`)...)
+	e.CreateObjects(kubetest.NewPod("acme", "fitting", "2"))
+	e.startAgent(apiServerCluster)
+	e.waitUntilCurrent(apiServerCluster)
+	e.CreateObjects(kubetest.NewPod("acme", "excess", "1"))
+	e.waitUntilCurrent(apiServerCluster)
+	alerts := e.listAlerts(apiServerCluster)
+	require.Len(t, alerts, 1)
+	id := alerts[0].ID + ":" + string(api.RuleQuotaExceeded)
+	e.waitForIncidentOnAllNodes(id)
+
+	stdout, stderr := e.runRemediate(0, id, "--apply")
+	require.Regexp(t, `(?s)Evict 1 pod:.*acme/excess +acme +offender`, stdout)
+	require.Regexp(t, `(?s)Evicted acme/excess.*The cell confirms`, stderr)
+}
+
+func (e *environment) waitForIncidentOnAllNodes(id string) {
+	for _, cellNode := range e.nodeClients {
+		controlplane.WaitForSuccess(e.t, func() error {
+			_, err := cellNode.Incident(e.t.Context(), id)
+			return err
+		})
+	}
 }

@@ -9,6 +9,8 @@ import (
 
 	"go.yaml.in/yaml/v3"
 	strictjson "sigs.k8s.io/json"
+
+	"github.com/to-harbor/plimsoll/internal/base/textfile"
 )
 
 // Options has the rules that differ between file formats.
@@ -30,6 +32,15 @@ func Unmarshal(content []byte, target any, options Options) error {
 
 // ConvertToJSON returns content as JSON for a value of type target, or nil if content has no document.
 func ConvertToJSON(content []byte, target reflect.Type, options Options) ([]byte, error) {
+	content, err := textfile.Decode(content)
+	if err != nil {
+		return nil, err
+	}
+	converted, err := convertDocument(content, target, options)
+	return converted, appendPasteCauses(err, content)
+}
+
+func convertDocument(content []byte, target reflect.Type, options Options) ([]byte, error) {
 	root, err := parseDocument(content)
 	if root == nil {
 		return nil, err

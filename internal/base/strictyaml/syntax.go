@@ -11,14 +11,15 @@ import (
 	"unicode"
 
 	"go.yaml.in/yaml/v3"
-
-	"github.com/to-harbor/plimsoll/internal/base/textfile"
 )
 
 var (
 	// versionDirective matches "%YAML 1.2" before the first document. The parser reads that version, but accepts only the number 1.1.
 	versionDirective = regexp.MustCompile(`\A((?:\s|#.*\n)*%YAML[ \t]+1\.)2\b`)
 	tabIndentation   = regexp.MustCompile(`(?m)^ *\t`)
+	// unicodeSeparator matches a space other than U+0020 in an indentation, or directly after the "-" of an item or the ":" of a key.
+	unicodeSeparator = regexp.MustCompile(`(?m)^[ -]*(?:[\w./-]+:)?[^\P{Zs} ]`)
+	markdownFence    = regexp.MustCompile("(?m)^(?:```|~~~)")
 	// jsonOnlySyntax matches what the YAML parser refuses or alters in valid JSON, and an escaped backslash, which starts none of that.
 	jsonOnlySyntax = regexp.MustCompile(`\\[\\/]|\\u(?i:d[89ab]..)\\u(?i:d[c-f]..)|[\t\x7f-\x9f\x{2028}\x{2029}\x{fffe}\x{ffff}]`)
 	standardTags   = []string{"!!str", "!!int", "!!float", "!!bool", "!!null", "!!timestamp", "!!map", "!!seq", "!!merge"}
@@ -26,9 +27,6 @@ var (
 
 // parseDocument returns the root of the only document in content that is not empty, or nil.
 func parseDocument(content []byte) (root *yaml.Node, err error) {
-	if content, err = textfile.Decode(content); err != nil {
-		return nil, err
-	}
 	if json.Valid(content) {
 		content = jsonOnlySyntax.ReplaceAllFunc(content, convertJSONSyntax)
 	}
@@ -39,10 +37,7 @@ func parseDocument(content []byte) (root *yaml.Node, err error) {
 		if err := decoder.Decode(&document); errors.Is(err, io.EOF) {
 			return root, nil
 		} else if err != nil {
-			if match := tabIndentation.FindIndex(content); match != nil {
-				err = fmt.Errorf("%w (line %d is indented with a tab: use spaces)", err, 1+bytes.Count(content[:match[0]], []byte("\n")))
-			}
-			return nil, err
+			return nil, appendCause(err, content, tabIndentation, "is indented with a tab: use spaces")
 		}
 		if err := source.checkTags(document.Content[0]); err != nil {
 			return nil, err
@@ -55,6 +50,21 @@ func parseDocument(content []byte) (root *yaml.Node, err error) {
 		}
 		root = document.Content[0]
 	}
+}
+
+// appendCause adds description to err if a line of content matches pattern.
+func appendCause(err error, content []byte, pattern *regexp.Regexp, description string) error {
+	match := pattern.FindIndex(content)
+	if err == nil || match == nil {
+		return err
+	}
+	return fmt.Errorf("%w (line %d %s)", err, 1+bytes.Count(content[:match[0]], []byte("\n")), description)
+}
+
+// appendPasteCauses explains err by what a copy from a web page leaves in content. YAML reads that as text, so any error can follow.
+func appendPasteCauses(err error, content []byte) error {
+	err = appendCause(err, content, markdownFence, "is a Markdown code fence: remove it")
+	return appendCause(err, content, unicodeSeparator, "has a no-break or other Unicode space: use ordinary spaces")
 }
 
 // convertJSONSyntax returns the YAML for a match of jsonOnlySyntax.

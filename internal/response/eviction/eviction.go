@@ -94,7 +94,7 @@ func (e *Executor) getPod(ctx context.Context, planned response.Pod) (*corev1.Po
 		return nil, fmt.Errorf("read pod %s/%s: %w", planned.Namespace, planned.Name, err)
 	case string(pod.UID) != planned.UID:
 		difference = fmt.Sprintf("has the UID %s, expected %s", pod.UID, planned.UID)
-	case pod.Status.Phase == corev1.PodSucceeded || pod.Status.Phase == corev1.PodFailed:
+	case !planned.MayHaveFinished && (pod.Status.Phase == corev1.PodSucceeded || pod.Status.Phase == corev1.PodFailed):
 		difference = "has finished"
 	default:
 		return pod, nil

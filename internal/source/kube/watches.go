@@ -37,11 +37,12 @@ func (s *state) startWatches(ctx context.Context) {
 	w := &watchSession{merger: merge.New(kinds, s.revision), backlog: recording.NewBacklog(), done: make(chan struct{})}
 	ctx, w.cancel = context.WithCancel(ctx)
 	group, ctx := errgroup.WithContext(ctx)
+	objectCounts := map[*commit.Kind]int{}
+	for _, kind := range kinds {
+		objectCounts[kind] = len(s.objectHashes[kind.StorageName])
+	}
+	w.merger.SetObjectCounts(objectCounts)
 	if prover := s.connection.Prover; prover != nil {
-		objectCounts := map[*commit.Kind]int{}
-		for _, kind := range kinds {
-			objectCounts[kind] = len(s.objectHashes[kind.StorageName])
-		}
 		group.Go(prover.AttachMerger(ctx, w.merger, objectCounts, s.connection.scope))
 	}
 	w.merger.RestoreCustomEvents(s.unappliedEvents)

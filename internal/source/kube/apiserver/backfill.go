@@ -153,7 +153,7 @@ func (s *Source) backfillUnservedKind(ctx context.Context, kind *commit.Kind, re
 	}
 	if request.ListedKind == nil {
 		if evidence != evidencePending && receiver.AddRemoval(kind, evidence == evidenceComplete) {
-			return s.failedKinds.recordFailure(kind, receiver.GetWatermark(kind), commit.FormatEndedKind(kind), errors.New("no watch lasted until its removal"))
+			return s.failedKinds.recordFailure(kind, receiver.GetWatermark(kind), commit.FormatEndedKind(kind), errors.New("no watch has delivered every commit before its removal"))
 		}
 		return nil
 	}

@@ -192,8 +192,9 @@ func TestKindFailsIfItsVersionHasEndedBeforeItIsLoaded(t *testing.T) {
 }
 
 func TestDeletionOfDefinitionNeedsAWatchThatLastsUntilItsEnd(t *testing.T) {
-	for name, test := range map[string]struct{ isOpenAtRemoval, isCutOff bool }{
-		"complete": {isOpenAtRemoval: true}, "cut off after the removal": {isOpenAtRemoval: true, isCutOff: true}, "ended before the removal": {},
+	for name, test := range map[string]struct{ isOpenAtRemoval, isCutOff, isLagging bool }{
+		"lacks the deletion of an object": {isOpenAtRemoval: true, isLagging: true},
+		"complete":                        {isOpenAtRemoval: true}, "cut off after the removal": {isOpenAtRemoval: true, isCutOff: true}, "ended before the removal": {},
 	} {
 		t.Run(name, func(t *testing.T) {
 			var f *definitionFixture
@@ -209,13 +210,16 @@ func TestDeletionOfDefinitionNeedsAWatchThatLastsUntilItsEnd(t *testing.T) {
 				if test.isCutOff {
 					panic(http.ErrAbortHandler)
 				}
-				if test.isOpenAtRemoval {
+				if test.isOpenAtRemoval && !test.isLagging {
 					fmt.Fprintf(w, `{"type":"ADDED","object":`+widgetFormat+"}", 6)
 				}
 				return true
 			})
+			if test.isLagging {
+				f.merger.SetObjectCounts(map[*commit.Kind]int{f.kind: 1})
+			}
 			revisions, err := f.readRevisions(2)
-			if test.isOpenAtRemoval && !test.isCutOff {
+			if test.isOpenAtRemoval && !test.isCutOff && !test.isLagging {
 				require.NoError(t, err)
 				require.Equal(t, []int64{6, 7}, revisions)
 				return

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"sync"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -39,26 +40,61 @@ func (s *Source) DiscoverScope(ctx context.Context, kinds []*commit.Kind) (commi
 	if scope.ServerMinorVersion, err = s.readMinorVersion(ctx); err != nil {
 		return commit.Scope{}, err
 	}
-	var sequence sequenceCheck
-	// The first and the last reading are of one kind, which closes the cycle that sequenceCheck needs.
-	for _, kind := range slices.Concat([]*commit.Kind{commit.Pods}, kinds, []*commit.Kind{commit.Pods}) {
-		if !scope.HasKind(kind) {
-			continue
-		}
-		reason, err := s.probeKind(ctx, kind, &sequence)
-		switch {
-		case err != nil:
-			return commit.Scope{}, err
-		case reason != "" && kind.IsRequired():
-			return commit.Scope{}, fmt.Errorf("%s: list and watch of namespaces, nodes and pods are required", reason)
-		case reason != "":
-			scope.Unreadable[kind.String()] = reason
-		}
+	kinds = slices.DeleteFunc(slices.Clone(kinds), func(kind *commit.Kind) bool { return !scope.HasKind(kind) })
+	if err := s.probeKinds(ctx, kinds, scope.Unreadable); err != nil {
+		return commit.Scope{}, err
 	}
 	if scope.Identity, err = s.readIdentity(ctx); err == nil {
 		s.hasDiscoveredScope.Store(true)
 	}
 	return scope, err
+}
+
+// probeKinds adds the reasons of the unreadable kinds to reasons. It probes all kinds at once between two readings of pods, so the
+// number of consecutive round trips does not depend on the number of kinds.
+func (s *Source) probeKinds(ctx context.Context, kinds []*commit.Kind, reasons map[string]string) error {
+	var first, last sequenceCheck
+	if _, err := s.probeKind(ctx, commit.Pods, &first); err != nil {
+		return err
+	}
+	type probeResult struct {
+		sequence sequenceCheck
+		reason   string
+		err      error
+	}
+	results := slices.Repeat([]probeResult{{sequence: first}}, len(kinds))
+	var group sync.WaitGroup
+	for index, kind := range kinds {
+		result := &results[index]
+		group.Go(func() { result.reason, result.err = s.probeKind(ctx, kind, &result.sequence) })
+	}
+	group.Wait()
+	for index, result := range results {
+		if result.err != nil {
+			return result.err
+		}
+		if result.reason != "" {
+			reasons[kinds[index].String()] = result.reason
+		}
+		if result.sequence.revision >= last.revision {
+			last = result.sequence
+		}
+	}
+	// This closes the cycle that sequenceCheck needs.
+	revision, err := s.readKindRevision(ctx, commit.Pods)
+	if err != nil {
+		return err
+	}
+	return last.addReading(commit.Pods, revision)
+}
+
+// probeKind adds the revision of a built-in kind to sequence. It returns a reason if kind cannot be listed and watched, or an
+// error if kind is also required.
+func (s *Source) probeKind(ctx context.Context, kind *commit.Kind, sequence *sequenceCheck) (reason string, err error) {
+	if reason, err = s.findUnreadableReason(ctx, kind, sequence); reason != "" && kind.IsRequired() {
+		return "", fmt.Errorf("%s: list and watch of namespaces, nodes and pods are required", reason)
+	}
+	return reason, err
 }
 
 // startCustomCaches requests each custom kind that is defined. Its watch cache begins at its first request, so after a restart of
@@ -102,8 +138,7 @@ func (s *Source) readMinorVersion(ctx context.Context) (int, error) {
 	return int(parsed.Minor()), nil
 }
 
-// probeKind adds the revision of a built-in kind to sequence. It returns a reason if kind cannot be listed and watched.
-func (s *Source) probeKind(ctx context.Context, kind *commit.Kind, sequence *sequenceCheck) (reason string, err error) {
+func (s *Source) findUnreadableReason(ctx context.Context, kind *commit.Kind, sequence *sequenceCheck) (reason string, err error) {
 	if kind.IsCustom {
 		undefined := *kind
 		undefined.Resource.Version = undefinedVersion

@@ -142,8 +142,8 @@ type Receiver interface {
 	// restored, and no later event is applied. It has no effect unless digest.Revision is the watermark.
 	AddDigest(digest Digest)
 	// AddRemoval records that the API server does not serve the custom kind. That is no progress by itself: a
-	// server may not know a new definition yet. Unless wasWatched states that a watch of kind delivered all up to the removal,
-	// it returns true if an event before the removal may be undelivered.
+	// server may not know a new definition yet. It returns true if an event before the removal may be undelivered.
+	// wasWatched states that a watch of kind has lasted until the removal, which rules that out unless objects outlast their definition.
 	AddRemoval(kind *Kind, wasWatched bool) (hasHole bool)
 	// AddFailure records that kind cannot advance. Unless it does, failure ends the commits at the first that may be one of kind.
 	AddFailure(kind *Kind, failure error)

@@ -46,7 +46,7 @@ type queue struct {
 	watermark int64
 	// clearRevision is the revision up to which the kind is proven to have no undelivered event. It is at least watermark.
 	clearRevision int64
-	// objectCount is the number of objects at watermark. It is valid only with the revision proof.
+	// objectCount is the number of objects at watermark. It is valid only after SetObjectCounts.
 	objectCount int
 	// failure is why the watermark cannot advance, or nil.
 	failure error
@@ -171,7 +171,9 @@ func (m *Merger) AddRemoval(kind *commit.Kind, wasWatched bool) (hasHole bool) {
 			continue
 		}
 		if event.Type == watch.Deleted || !commit.ParseDefinition(event.Object).Serves(kind.Resource.Version) {
-			if !wasWatched && m.hasHoleBefore(m.queues[kind], event.Revision) {
+			// The API server deletes every object before their definition, so one that remains shows a cache that was behind etcd.
+			isLagging := event.Type == watch.Deleted && m.queues[kind].objectCount > 0
+			if (!wasWatched || isLagging) && m.hasHoleBefore(m.queues[kind], event.Revision) {
 				return true
 			}
 			m.raiseWatermark(m.queues[kind], event.Revision)

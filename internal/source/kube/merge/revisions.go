@@ -54,9 +54,16 @@ type Hole struct {
 
 // EnableProof enables the revision proof. objectCounts is that of each kind at the initial revision. Call it before any event is added.
 func (m *Merger) EnableProof(objectCounts map[*commit.Kind]int) {
+	m.SetObjectCounts(objectCounts)
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	m.isProofEnabled = true
+}
+
+// SetObjectCounts passes the number of objects of each kind at the initial revision. Call it before any event is added.
+func (m *Merger) SetObjectCounts(objectCounts map[*commit.Kind]int) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
 	for kind, q := range m.queues {
 		q.objectCount = objectCounts[kind]
 	}
