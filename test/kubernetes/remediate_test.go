@@ -13,6 +13,7 @@ import (
 	corev1 "k8s.io/api/core/v1"
 	policyv1 "k8s.io/api/policy/v1"
 	apierrors "k8s.io/apimachinery/pkg/api/errors"
+	"k8s.io/apimachinery/pkg/api/resource"
 	metav1 "k8s.io/apimachinery/pkg/apis/meta/v1"
 	"k8s.io/apimachinery/pkg/util/intstr"
 
@@ -121,11 +122,15 @@ func TestRemediateClearsOvercommitOfScheduler(t *testing.T) {
 	require.NotContains(t, stdout, "no known end")
 }
 
-// No controller states the quota's status, so admission does not enforce it.
 func TestRemediateEvictsAnUnscheduledOffenderOfAQuota(t *testing.T) {
 	t.Parallel()
-	e := startEnvironment(t, controlplane.Options{})
-	e.CreateObjects(controlplane.ParseManifest(t, `{apiVersion: v1, kind: ResourceQuota, metadata: {name: cpu, namespace: acme}, spec: {hard: {requests.cpu: 2}}}`)...)
+	e := startEnvironment(t, controlplane.Options{APIServerArguments: []string{"--disable-admission-plugins=ResourceQuota"}})
+	quotas, limits := e.Client.CoreV1().ResourceQuotas("acme"), corev1.ResourceList{corev1.ResourceRequestsCPU: resource.MustParse("2")}
+	quota, err := quotas.Create(t.Context(), &corev1.ResourceQuota{ObjectMeta: metav1.ObjectMeta{Name: "cpu"}, Spec: corev1.ResourceQuotaSpec{Hard: limits}}, metav1.CreateOptions{})
+	require.NoError(t, err)
+	quota.Status.Hard = limits
+	_, err = quotas.UpdateStatus(t.Context(), quota, metav1.UpdateOptions{})
+	require.NoError(t, err)
 	e.CreateObjects(kubetest.NewPod("acme", "fitting", "2"))
 	e.startAgent(apiServerCluster)
 	e.waitUntilCurrent(apiServerCluster)
