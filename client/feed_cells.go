@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -89,7 +90,7 @@ func (s *feedSource) execute(ctx context.Context, r *request) (*replyBody, error
 	}
 }
 
-// returnHome calls endFeed once Options.Servers answer again. Another cell can lose its contact to theirs.
+// returnHome calls endFeed once Options.Servers answer again, and know every cell. Another cell can lose its contact to theirs.
 func (s *feedSource) returnHome(ctx context.Context, endFeed func()) {
 	for {
 		select {
@@ -97,11 +98,18 @@ func (s *feedSource) returnHome(ctx context.Context, endFeed func()) {
 		case <-ctx.Done():
 			return
 		}
-		if cellMap, err := fetchCellMap(ctx, s.cluster, s.client.homePool); err == nil && cellMap.Revision > 0 {
+		if cellMap, err := fetchCellMap(ctx, s.cluster, s.client.homePool); err == nil && cellMap.Revision > 0 && !lacksCell(&cellMap, s.client.feedCells.known.Load()) {
 			s.client.feedCells.fleetPool.Store(nil)
 			endFeed()
 		}
 	}
+}
+
+// lacksCell reports whether known, which may be nil, lists a cell that cellMap does not.
+func lacksCell(cellMap, known *api.CellMap) bool {
+	return known != nil && slices.ContainsFunc(known.Cells, func(cell api.Cell) bool {
+		return !slices.ContainsFunc(cellMap.Cells, func(listed api.Cell) bool { return listed.Name == cell.Name })
+	})
 }
 
 // waitForOtherCell returns errFeedOutage once getPool has other nodes than failed, or a redirect once the cluster has another owner.
@@ -123,6 +131,9 @@ func (s *feedSource) waitForOtherCell(ctx context.Context, failed *nodePool) err
 			switch cellMap, err := fetchCellMap(ctx, s.cluster, pool); {
 			case err != nil:
 			case s.isFleet:
+				if lacksCell(known, &cellMap) {
+					s.client.feedCells.known.Store(&cellMap)
+				}
 				s.client.feedCells.fleetPool.Store(pool)
 				return errFeedOutage
 			case cellmap.NewIndex(cellMap).FindRoute(s.cluster).Cell != *owner:

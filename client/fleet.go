@@ -131,22 +131,23 @@ func (c *Client) refreshRoutes(ctx context.Context, cluster string, failed *node
 		return
 	}
 	c.mutex.Lock()
-	pools := []*nodePool{c.cellPools[c.routes.Load().CellMap().Directory], c.homePool}
-	pools = slices.AppendSeq(pools, maps.Values(c.cellPools))
+	directory := c.cellPools[c.routes.Load().CellMap().Directory]
+	pools := slices.AppendSeq([]*nodePool{directory, c.homePool}, maps.Values(c.cellPools))
 	c.mutex.Unlock()
-	for _, pool := range pools {
-		if pool != nil && !pool.hasSameNodes(failed) && c.fetchRoutes(ctx, queriedCluster, pool) == nil {
+	for index, pool := range pools {
+		if pool == nil || pool.hasSameNodes(failed) || slices.ContainsFunc(pools[:index], func(asked *nodePool) bool { return asked != nil && asked.hasSameNodes(pool) }) {
+			continue
+		}
+		cellMap, err := fetchCellMap(ctx, queriedCluster, pool)
+		if err != nil || c.updateRoutesFrom(pool.nodes[0].url, &cellMap) != nil {
+			continue
+		}
+		// A cell that has left the fleet keeps its last map, so only the directory's ends the search without another owner.
+		known := c.routes.Load().CellMap()
+		if !c.findPool(cluster).hasSameNodes(failed) || pool == directory && cellMap.Revision >= known.Revision && cellMap.Term >= known.Term {
 			return
 		}
 	}
-}
-
-func (c *Client) fetchRoutes(ctx context.Context, cluster string, pool *nodePool) error {
-	cellMap, err := fetchCellMap(ctx, cluster, pool)
-	if err != nil {
-		return err
-	}
-	return c.updateRoutesFrom(pool.nodes[0].url, &cellMap)
 }
 
 func fetchCellMap(ctx context.Context, cluster string, pool *nodePool) (cellMap api.CellMap, err error) {

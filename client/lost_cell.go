@@ -61,6 +61,7 @@ func (c *Client) refreshCellMap(cluster, cell string, pool *nodePool) {
 }
 
 // findReplacedHome starts to route by the cell map if another cell says that cluster has left the servers of the failed home cell.
+// It asks each, because one that has left the fleet keeps its last map.
 func (c *Client) findReplacedHome(ctx context.Context, cluster string, copied *copiedCellMap) {
 	home, _ := cellmap.NewIndex(api.CellMap{Cells: copied.cells}).FindCell(copied.homeCell)
 	for _, pool := range c.listUsablePools(slices.DeleteFunc(slices.Clone(copied.cells), func(cell api.Cell) bool { return cell.Name == home.Name })) {
@@ -70,8 +71,8 @@ func (c *Client) findReplacedHome(ctx context.Context, cluster string, copied *c
 			continue
 		} else if !slices.Equal(listed.Servers, home.Servers) || index.FindRoute(cluster).Cell != home.Name {
 			_ = c.updateRoutes(&cellMap) // The next failure of the home cell repeats this.
+			return
 		}
-		return
 	}
 }
 

@@ -243,10 +243,14 @@ func (v *View) scanArchive(ctx context.Context, cell string, query api.AlertQuer
 	if err != nil {
 		return err
 	}
-	if err := checkArchivedCursor(ctx, directory, cell, query); err != nil {
-		return err
+	if err = checkArchivedCursor(ctx, directory, cell, query); err == nil {
+		err = directory.ScanArchivedAlerts(ctx, cell, query.After, query.AlertFilter, visit)
 	}
-	return directory.ScanArchivedAlerts(ctx, cell, query.After, query.AlertFilter, visit)
+	// That cell has another cell map, so it is not the directory yet or any more. It says nothing of the alerts.
+	if client.GetStatusCode(err) == http.StatusNotFound {
+		return fmt.Errorf("%w: %s", ErrUnavailable, err.Error())
+	}
+	return err
 }
 
 // isRedirect reports whether a cell has never owned the cluster of an alert query, and so has no alert of it.
@@ -259,6 +263,7 @@ func newErrorNotice(cell string, err error) api.FleetAlert {
 // followCells has one follower for each cell, and replaces it when the cell's servers change or the cell is removed.
 func (f *feed) followCells(ctx context.Context) error {
 	group, ctx := errgroup.WithContext(ctx)
+	group.Go(func() error { return f.view.watchUnlistedCells(ctx) })
 	isFollowed := map[string]bool{}
 	for ticks := time.Tick(cellMapInterval); ctx.Err() == nil; {
 		for _, cell := range f.view.listAllCells() {

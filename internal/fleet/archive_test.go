@@ -183,3 +183,23 @@ func TestImportOfNoAlertsClearsTheRecordOfTheirLoss(t *testing.T) {
 	require.NoError(t, successor.ImportArchive("b", feature.Release031, &exported, 1, successor.ApplyTransferPart))
 	require.NoError(t, successor.ScanArchive("b", 0, api.AlertFilter{}, nil))
 }
+
+func TestNewDirectoryAwaitsTheLastPartOfARemovedCell(t *testing.T) {
+	former, successor := openAlertStore(t), openAlertStore(t)
+	defer former.Close()
+	defer successor.Close()
+	require.NoError(t, (&Mover{node: archivingNode{store: former}, cells: closedCell{firstSeq: 1, lastSeq: 3}}).archiveCell(t.Context(), "b"))
+	var exported bytes.Buffer
+	require.NoError(t, former.ExportArchive("b", &exported))
+	ownership := NewOwnership("c", api.CellMap{})
+	ownership.applied.CellMap = api.CellMap{Revision: 1, Directory: "c", FormerDirectories: []string{"a"}, Cells: []api.Cell{{Name: "a"}, {Name: "c"}}}
+	ownership.publishState()
+	partCount := 0
+	require.NoError(t, successor.ImportArchive("b", feature.Release031, &exported, 1, func(payload []byte) error {
+		partCount++
+		require.True(t, ownership.AwaitsArchive(successor, "b"))
+		return successor.ApplyTransferPart(payload)
+	}))
+	require.Equal(t, 3, partCount)
+	require.False(t, ownership.AwaitsArchive(successor, "b"))
+}

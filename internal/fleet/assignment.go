@@ -27,6 +27,12 @@ func (o *Ownership) needsRecord(s *snapshot, epoch string) bool {
 	return s.Unpublished[name] || s.wasDeleted(name) && number > o.leases.Load().GetDeletedEpoch(name)
 }
 
+// CanAssign reports whether the cluster name has no owner, and this cell as its home could give it one.
+func (o *Ownership) CanAssign(name string) bool {
+	s := o.current.Load()
+	return o.isRegistered(s) && s.isUnassigned(name) && s.index.FindRoute(name).Cell == o.cell
+}
+
 // prepareClusters resolves each cause of ErrUnassigned but a new cluster.
 func (m *Mover) prepareClusters(ctx context.Context, clusters []string) error {
 	if err := m.runFirstSync(ctx); err != nil {

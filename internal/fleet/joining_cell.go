@@ -73,8 +73,11 @@ func (o *Ownership) newSeedError(subject string) error {
 }
 
 // CheckListedCells fails if this cell knows only the cells of its file, the directory may list others, and an answer for the
-// fleet would not name this cell as unavailable.
+// fleet would not name this cell as unavailable. It also fails if the fleet is known to have a further cell.
 func (v *View) CheckListedCells(ctx context.Context) error {
+	if err := v.checkUnlistedCell(); err != nil {
+		return err
+	}
 	cellMap := v.ownership.Index().CellMap()
 	if cellMap.Revision > 0 || cellMap.Directory == v.ownership.cell || !v.ownership.isConfirmed(v.ownership.current.Load()) {
 		return nil

@@ -43,7 +43,7 @@ func (m *Mover) recordLostArchives(ctx context.Context) error {
 			continue
 		}
 		store, err := m.node.Verdicts()
-		if err == nil && !store.HasArchive(cell.Name) {
+		if err == nil && m.ownership.AwaitsArchive(store, cell.Name) {
 			err = m.recoverArchive(ctx, cell.Name)
 		}
 		if err != nil {

@@ -103,17 +103,31 @@ func (s *state) buildCompletedSuccession() *confirmation {
 	return &completed
 }
 
+// findFormerDirectory returns one that is still in the fleet, or "".
+func (s *state) findFormerDirectory() string {
+	for _, former := range s.FormerDirectories {
+		if former != s.Directory && !isRemovedIn(&s.CellMap, former) {
+			return former
+		}
+	}
+	return ""
+}
+
+// AwaitsArchive reports whether store, which is that of the directory, has yet to get the alerts of the removed cell, or the record of their loss.
+func (o *Ownership) AwaitsArchive(store *verdict.Store, cell string) bool {
+	return !store.HasArchive(cell) || store.IsArchivePartial(cell) && o.current.Load().findFormerDirectory() != ""
+}
+
 // recoverArchive copies the alerts of the removed cell from a former directory that is still in the fleet, or else records their loss.
 func (m *Mover) recoverArchive(ctx context.Context, cell string) error {
 	s := m.getState()
-	index := slices.IndexFunc(s.FormerDirectories, func(former string) bool { return former != s.Directory && !isRemovedIn(&s.CellMap, former) })
-	switch {
-	case index < 0:
+	switch source := s.findFormerDirectory(); {
+	case source == "":
 		return m.node.Propose(ctx, verdict.TransferMachineName, verdict.EncodeArchiveLoss(cell))
 	case !m.ownership.isRegistered(s):
 		return nil
 	default:
-		return m.copyArchive(ctx, s.FormerDirectories[index], cell)
+		return m.copyArchive(ctx, source, cell)
 	}
 }
 

@@ -9,6 +9,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/to-harbor/plimsoll/action"
@@ -36,6 +37,8 @@ type Credentials struct {
 type View struct {
 	ownership   *Ownership
 	credentials Credentials
+	// unlistedCell is the last cell that findUnlistedCell has found, or nil.
+	unlistedCell atomic.Pointer[string]
 
 	mutex   sync.Mutex
 	clients map[string]cachedClient

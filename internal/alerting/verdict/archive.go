@@ -27,6 +27,8 @@ type archive struct {
 	IsLost bool `json:"is_lost,omitempty"`
 	// CopyNumber counts the copies that this one has replaced. Each has its own keys, because a sealed block never changes.
 	CopyNumber uint64 `json:"copy_number,omitempty"`
+	// FinalSeq is that of the last block.
+	FinalSeq uint64 `json:"final_seq,omitempty"`
 }
 
 // archiveBlock is the header of a command whose only entry holds the alerts of Cell above After, as compressed lines.
@@ -40,6 +42,8 @@ type archiveBlock struct {
 	FollowsGap bool `json:"follows_gap,omitempty"`
 	// CopyNumber is that of the stored archive, or else the next, with which the block replaces that archive.
 	CopyNumber uint64 `json:"copy_number,omitempty"`
+	// FinalSeq is the LastSeq with which an import ends. It is 0 in a drain, whose blocks nobody reads before the last.
+	FinalSeq uint64 `json:"final_seq,omitempty"`
 }
 
 // EncodeArchiveLoss returns the payload that starts the expiry of the archive of cell, if the store lacks it.
@@ -139,6 +143,12 @@ func (s *Store) HasArchive(cell string) bool {
 	return found
 }
 
+// IsArchivePartial reports whether an ImportArchive of cell has begun, and not ended.
+func (s *Store) IsArchivePartial(cell string) bool {
+	stored, _ := s.findArchive(cell)
+	return stored.LastSeq < stored.FinalSeq
+}
+
 // HasArchivedAlert reports whether the archive of cell has alert, and not one of another generation, at the seq of alert.
 func (s *Store) HasArchivedAlert(cell string, alert api.Alert) (isArchived bool, err error) {
 	stored, _ := s.findArchive(cell)
@@ -187,7 +197,7 @@ func (s *Store) applyArchiveBlock(block *archiveBlock, lines []byte) error {
 	switch lastSeq := s.GetArchivedSeq(block.Cell); {
 	case block.LastSeq == 0 && !s.HasArchive(block.Cell):
 		return s.update(func() error {
-			s.state.Archives = cloneWithEntry(s.state.Archives, block.Cell, archive{Age: s.state.Retention.Clock.Age, IsLost: block.IsLost})
+			s.state.Archives = cloneWithEntry(s.state.Archives, block.Cell, archive{Age: s.state.Retention.Clock.Age, IsLost: block.IsLost, FinalSeq: block.FinalSeq})
 			return nil
 		})
 	case block.LastSeq <= lastSeq:
@@ -197,6 +207,7 @@ func (s *Store) applyArchiveBlock(block *archiveBlock, lines []byte) error {
 	}
 	return s.update(func() error {
 		extended := archive{LastSeq: block.LastSeq, ExpiredSeq: s.state.Archives[block.Cell].ExpiredSeq, Age: s.state.Retention.Clock.Age, CopyNumber: block.CopyNumber}
+		extended.FinalSeq = block.FinalSeq
 		if block.FollowsGap {
 			extended.ExpiredSeq = block.After
 		}

@@ -58,6 +58,9 @@ func (s *Store) ImportArchive(cell string, version feature.Version, input io.Rea
 	if stored, _ := s.findArchive(cell); stored.IsLost && version.Has(feature.ReplacedAlertCopies) {
 		writer.Restart()
 	}
+	if version.Has(feature.AlertCopyEnds) {
+		writer.block.FinalSeq = header.LastSeq
+	}
 	for {
 		var alert api.Alert
 		err := decoder.Decode(&alert)

@@ -89,6 +89,9 @@ func (s *Server) getArchivedAlerts(w http.ResponseWriter, r *http.Request) error
 	if cell, _ := index.FindCell(name); cell.State != api.CellRemoved || index.CellMap().Directory != s.options.Ownership.Cell() {
 		return newHTTPError(http.StatusNotFound, "this cell does not have the alerts of a removed cell %.100q", name)
 	}
+	if s.options.Ownership.AwaitsArchive(store, name) {
+		return newHTTPError(http.StatusServiceUnavailable, "the directory's cell is new or restored, and has yet to recover the alerts of the removed cell %s", name)
+	}
 	return s.streamLines(w, r, func(stream *lineStream) error {
 		return store.ScanArchive(name, after, filter, func(line []byte) error {
 			selected, err := selectAlertLine(getScope(r.Context()), &filter, line)

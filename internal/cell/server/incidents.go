@@ -187,6 +187,12 @@ func (s *Server) putSilence(w http.ResponseWriter, r *http.Request) error {
 		return err
 	}
 	if request.Cluster != "" {
+		// Only a move takes silences along, so a new cluster gets its owner first.
+		if s.options.Ownership.CanAssign(request.Cluster) {
+			if err := s.assignments.AssignClusters(r.Context(), []string{request.Cluster}); err != nil {
+				return err
+			}
+		}
 		if err := s.options.Ownership.CheckRead(request.Cluster); err != nil {
 			return err
 		}
