@@ -12,8 +12,9 @@
 
 **Fix.** The action is `unchecked` as before, with the fault `retracted-version`, and the status asks for a snapshot. No version above the chain's end reads as checked meanwhile.
 
-**Still open** for two or more stray actions.
+**Several actions.** The first fix covered only a single one. What separates the histories is not the number, but whether the source goes on behind the gap. So the rule now takes all waiting actions if no higher one has arrived for a whole timeout.
+A misaddressed source that keeps sending is the same input as one that continues after a real loss, which must get its lost window.
 
-**Test.** `TestNextActionDecidesWhetherALoneActionWasStray`, and the model's `TimeOutGap`.
+**Test.** `TestNextActionDecidesWhetherALoneActionWasStray`, `TestNextActionDecidesWhetherSeveralActionsWereStray`, `TestSourceThatContinuesBehindAGapGetsALostWindow`, and the model's `TimeOutGap`.
 
-**Cost.** A source without heartbeats that stops for good one action after a real loss shows a source fault instead of a lost window.
+**Cost.** A source without heartbeats that stops for good after a real loss shows source faults instead of a lost window.

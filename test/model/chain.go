@@ -224,7 +224,7 @@ func (c *Chain) TimeOutGap() int64 {
 		}
 		c.highestHeartbeat = c.lastHeartbeat
 		maps.DeleteFunc(c.announced, func(version int64, _ bool) bool { return version > c.getHighestVersion() })
-	} else if lowest := c.atLastTimeout.lowestWaiting; wasLost && lowest <= overdue && (lowest-max(c.passedVersion, c.highestHeartbeat) > 1<<20 || c.isLoneStray(lowest)) {
+	} else if lowest := c.atLastTimeout.lowestWaiting; wasLost && lowest <= overdue && (lowest-max(c.passedVersion, c.highestHeartbeat) > 1<<20 || overdue == c.highestAction && c.isLoneStray(lowest)) {
 		vouched = 0
 	}
 	if wasLost {
@@ -243,12 +243,18 @@ func (c *Chain) TimeOutGap() int64 {
 	return c.timeoutCount - 1
 }
 
-// isLoneStray reports whether lowest is the only waiting action of an intact chain without heartbeats, and has no parts.
+// isLoneStray reports whether an intact chain without heartbeats has only plain waiting actions, from lowest on.
 func (c *Chain) isLoneStray(lowest int64) bool {
-	waiting := getAnyPart(c.received[lowest])
-	_, partCount := waiting.GetPart()
-	isPlain := partCount == 1 && !waiting.IsSnapshot() && c.replacements[lowest] == nil && lowest != c.staleVersion
-	return isPlain && lowest == c.highestAction && c.highestHeartbeat == 0 && c.end > 0 && c.passedVersion == c.end && !c.hasRetraction
+	for version, parts := range c.received {
+		if _, hasVerdict := c.verdicts[version]; hasVerdict {
+			continue
+		}
+		waiting := getAnyPart(parts)
+		if _, partCount := waiting.GetPart(); partCount > 1 || waiting.IsSnapshot() || c.replacements[version] != nil {
+			return false
+		}
+	}
+	return lowest != c.staleVersion && c.highestHeartbeat == 0 && c.end > 0 && c.passedVersion == c.end && !c.hasRetraction
 }
 
 // HasWaitingAction reports whether a received action has no verdict.

@@ -64,13 +64,13 @@ func (c *Chain) declareGapLost(step *Step) {
 	state.TimeoutCount++
 }
 
-// isLoneStray reports whether one action is all that says that the source has passed the end of the chain. If the source has, its
-// next action or snapshot reveals the lost window. If it has not, its next action is evaluated.
+// isLoneStray reports whether actions that none has followed for a whole timeout are all that says that the source has passed the end
+// of the chain. If the source has, its next action or snapshot reveals the lost window. If it has not, its next action is evaluated.
 func (c *Chain) isLoneStray(step *Step, current timeoutRecord) bool {
 	state := &c.state
 	isIntact := state.End > 0 && state.Passed == state.End && !state.HasRetraction && !step.IsPaused && len(state.Assemblies) == 0
 	return step.RetractsLoneAction && isIntact && state.HighestHeartbeat == 0 &&
-		current.LowestWaiting == current.HighestAction && current.LowestWaiting != state.StaleVersion
+		state.LastTimeout.HighestAction >= current.HighestAction && current.LowestWaiting != state.StaleVersion
 }
 
 // isSnapshotOverdue reports whether the waiting actions need no further timeout, because no snapshot will come. If only

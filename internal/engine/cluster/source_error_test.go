@@ -257,14 +257,38 @@ func TestNextActionDecidesWhetherALoneActionWasStray(t *testing.T) {
 	}
 }
 
-func TestOpenBugNearStrayVersionsLeaveLaterActionsUnchecked(t *testing.T) {
+func TestNextActionDecidesWhetherSeveralActionsWereStray(t *testing.T) {
+	for name, test := range map[string]struct {
+		next        action.Action
+		expected    api.Outcome
+		lostWindows []api.VersionRange
+	}{
+		"stray":     {newViolation("a", 2, 3), api.OutcomeViolation, nil},
+		"real loss": {newSafeAction("a", 1004, 1005), api.OutcomeUnchecked, []api.VersionRange{{From: 3, To: 1005}}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := newPublishedCluster(t)
+			c.sendActions(newSafeActions("a", 999, 5)...)
+			c.timeOutGap(c.getState())
+			c.timeOutGap(c.getState())
+			c.requireVerdict(1004, api.OutcomeUnchecked)
+			c.requireWindow(3, 3, api.WindowUnchecked)
+			c.sendActions(test.next)
+			c.timeOutGap(c.getState())
+			c.timeOutGap(c.getState())
+			c.requireVerdict(test.next.Version, test.expected)
+			require.Equal(t, test.lostWindows, c.getState().LostWindows)
+		})
+	}
+}
+
+func TestSourceThatContinuesBehindAGapGetsALostWindow(t *testing.T) {
 	c := newPublishedCluster(t)
-	c.sendActions(newSafeActions("a", 999, 2)...)
+	c.sendActions(newSafeActions("a", 999, 5)...)
 	c.timeOutGap(c.getState())
+	c.sendActions(newSafeAction("a", 1004, 1005))
 	c.timeOutGap(c.getState())
-	c.sendActions(newSafeAction("a", 2, 3))
-	c.requireVerdict(3, api.OutcomeUnchecked)
-	t.Skip("expected failure: an action that links to the chain does not retract the stray ones")
+	require.Equal(t, []api.VersionRange{{From: 3, To: 1004}}, c.getState().LostWindows)
 }
 
 func TestManyWaitingSnapshotsDrainInLinearMemory(t *testing.T) {
