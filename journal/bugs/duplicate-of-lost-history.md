@@ -11,6 +11,6 @@
 **Fix.** A refusal says whether the peer lacks the whole span itself. Fetching ends with equal missing spans on all nodes, so a span that every member reports as missing is lost on each, and all treat it as expired.
 The duplicate's version reads `unchecked`. A member that is down may have the history, so the others still wait for it. If an old disk returns with the history, the vote on digests decides.
 
-**Still open.** The history itself is gone once its last copy is erased, and backups and moves are refused until it expires.
+**Still open.** The history itself is gone once its last copy is erased, and moves are refused until it expires.
 
-**Tests.** `TestDuplicateOfLostHistoryDoesNotStopItsCluster`, `TestHistoryOfAStoppedNodeIsNotLost`, `TestOpenBugLostHistoryBlocksBackups`.
+**Tests.** `TestDuplicateOfLostHistoryDoesNotStopItsCluster`, `TestHistoryOfAStoppedNodeIsNotLost`, `TestOpenBugLostHistoryBlocksMoves`.

@@ -17,4 +17,7 @@
 
 **Cost.** While one node of three is down and another is `repairing`, a load balancer sends everything to the third.
 
-**Open.** Nothing can return history after its last copy has been erased regardless. Backups and moves then still get 503 until it expires (`TestOpenBugLostHistoryBlocksBackups`).
+**Backups after such a loss** got 503 for up to 30 days, so a second fault would have lost the ledgers too. A node now writes one as soon as every peer lacks all that it lacks itself.
+The backup keeps the list of missing spans, so the restored cell refuses the same reads. A cell of one has no peer to ask, and takes them for lost at once (`TestCellThatHasLostHistoryCanBeBackedUp`).
+
+**Open.** Nothing can return history after its last copy has been erased regardless. Moves still get 503 until it expires (`TestOpenBugLostHistoryBlocksMoves`), and the archive gets no checkpoint: a move's transfer and an export have no way to state a missing span.

@@ -99,6 +99,13 @@ func (s *Store) MarkLost(span Span) {
 	s.spans.lost.add(SealedSpan{Span: span})
 }
 
+// HasFetchableSpans reports whether the store lacks entries that are not marked as lost. It does no I/O.
+func (s *Store) HasFetchableSpans() bool {
+	s.spans.mutex.Lock()
+	defer s.spans.mutex.Unlock()
+	return len(s.spans.missing.subtract(s.spans.lost)) > 0
+}
+
 func (s *Store) newNotFetchedError(missing Span) *NotFetchedError {
 	s.spans.mutex.Lock()
 	defer s.spans.mutex.Unlock()

@@ -39,6 +39,8 @@ type FetchOptions struct {
 	ListPeers func() []string
 	// CountPeers returns the number of the other members, including the unreachable ones.
 	CountPeers func() int
+	// IsOnlyMember, unless it is nil, reports that the cell consists of this node.
+	IsOnlyMember func() bool
 	// ListAwaited returns the spans for which evaluation or publication waits. They come first.
 	ListAwaited func() []StoreSpan
 	// OnFilled follows each part that was written.
@@ -101,9 +103,17 @@ func (f *Fetch) IsComplete() bool {
 	return !slices.ContainsFunc(f.Stores, func(store Store) bool { return store.CheckFetched(kv.AllKeys) != nil })
 }
 
+// IsExhausted reports whether the stores lack only what every peer lacks too.
+func (f *Fetch) IsExhausted() bool { return !slices.ContainsFunc(f.Stores, Store.HasFetchableSpans) }
+
 func (f *Fetch) poll() {
 	if f.fetch != f || f.IsComplete() {
 		return
+	}
+	if f.IsOnlyMember != nil && f.IsOnlyMember() { // A cell of one was restored from a backup without that history.
+		for _, store := range f.Stores {
+			store.MarkLost(kv.AllKeys)
+		}
 	}
 	now := f.platform.Clock.Elapsed()
 	maps.DeleteFunc(f.refusals, func(_ refusal, state refusalState) bool { return now >= state.endsAt })

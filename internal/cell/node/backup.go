@@ -38,15 +38,16 @@ func (n *Node) WriteBackup(ctx context.Context, output io.Writer) error {
 
 // TakeBackupAsync passes done the checkpoint of a backup, which is kept until ctx ends.
 func (n *Node) TakeBackupAsync(ctx context.Context, done func(*checkpoint.Checkpoint, error)) {
-	if err := n.CheckHistory(); err != nil {
-		done(nil, err)
-		return
-	}
 	var source *checkpoint.Checkpoint
 	n.startOperation(func(done func(error)) {
+		if !n.loader.hasRemainingHistory() {
+			done(errRepairing)
+			return
+		}
+		checkedFetch := n.loader.fetch
 		n.checkpointer.takeBackup(func(written *checkpoint.Checkpoint, err error) {
 			source = written
-			if err == nil && written.IsPartial() {
+			if err == nil && written.IsPartial() && n.loader.fetch != checkedFetch {
 				err = errRepairing // A peer's checkpoint has replaced the state since the check above.
 			}
 			if err == nil {

@@ -1,6 +1,8 @@
 package node
 
 import (
+	"bytes"
+	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -10,6 +12,7 @@ import (
 	"github.com/to-harbor/plimsoll/api"
 	"github.com/to-harbor/plimsoll/internal/base/kv"
 	"github.com/to-harbor/plimsoll/internal/base/platform/simulated"
+	"github.com/to-harbor/plimsoll/internal/cell/checkpoint"
 )
 
 // startCellWithNewerCheckpointOnN1 returns a cell in which n2 has every action in its log, and no checkpoint.
@@ -156,7 +159,40 @@ func TestNodesAreReadyWhileNoneHasTheHistory(t *testing.T) {
 	}
 }
 
-func TestOpenBugLostHistoryBlocksBackups(t *testing.T) {
+func TestCellThatHasLostHistoryCanBeBackedUp(t *testing.T) {
+	lost := startCellWithHistory(t)
+	lost.replaceAllDisksWithoutFetch()
+	lost.appendActions("n1", 3*time.Second)
+	var backup bytes.Buffer
+	require.NoError(t, lost.runRequest(func(done func(error)) {
+		lost.nodes["n1"].TakeBackupAsync(t.Context(), func(written *checkpoint.Checkpoint, err error) {
+			if err == nil {
+				err = lost.nodes["n1"].WriteArchive(&backup, written)
+			}
+			done(err)
+		})
+	}))
+	for _, nodeCount := range []int{1, 3} {
+		t.Run(fmt.Sprint(nodeCount, " nodes"), func(t *testing.T) {
+			c := startCell(t, nodeCount, useDefaults)
+			c.restoreNodes(backup.Bytes(), c.names...)
+			c.waitUntilReady(c.names...)
+			c.lastVersion = lost.lastVersion
+			require.NoError(t, c.submitActions("n1", buildActions(100, 100)...))
+			c.appendBatch(violationPeriod)
+			c.RunFor(5 * time.Second)
+			require.Equal(t, c.lastVersion, c.getClusterStatus("n1", testCluster).CheckedVersion)
+			store, err := c.nodes["n1"].Verdicts()
+			require.NoError(t, err)
+			_, err = store.FindAlert(testCluster, violationPeriod)
+			require.True(t, kv.IsLost(err), "%v", err)
+			_, err = store.FindAlert(testCluster, c.lastVersion/violationPeriod*violationPeriod)
+			require.NoError(t, err)
+		})
+	}
+}
+
+func TestOpenBugLostHistoryBlocksMoves(t *testing.T) {
 	c := startCellWithHistory(t)
 	c.replaceAllDisksWithoutFetch()
 	c.RunFor(3 * time.Second)

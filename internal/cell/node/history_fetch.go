@@ -64,7 +64,8 @@ func (l *loader) startFetch() {
 	l.historyFetch = historyFetch{awaitedSince: l.Clock.Elapsed(), lastFilledAt: l.Clock.Elapsed()}
 	l.fetch = l.transfer.StartFetch(checkpoint.FetchOptions{
 		Stores: listStores(l.pipeline), ListPeers: l.listFetchSources, ListAwaited: l.listAwaitedSpans, OnFilled: l.observeFill,
-		CountPeers: func() int { return len(l.peers.members) - 1 },
+		IsOnlyMember: func() bool { return len(l.peers.members) == 1 && l.peers.members[0].Name == l.options.Name },
+		CountPeers:   func() int { return len(l.peers.members) - 1 },
 	})
 	l.storage.isRepaired = l.fetch.IsComplete()
 }
@@ -78,6 +79,9 @@ func (l *loader) stopFetch() {
 
 // hasWholeHistory reports whether a pipeline runs whose stores lack nothing.
 func (l *loader) hasWholeHistory() bool { return l.fetch != nil && l.fetch.IsComplete() }
+
+// hasRemainingHistory reports whether a pipeline runs whose stores lack nothing that any node has.
+func (l *loader) hasRemainingHistory() bool { return l.fetch != nil && l.fetch.IsExhausted() }
 
 // isRepaired reports whether the node would have its whole history after a crash too.
 func (l *loader) isRepaired() bool { return l.storage != nil && l.storage.isRepaired }
