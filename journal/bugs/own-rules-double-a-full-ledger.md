@@ -20,3 +20,4 @@ No new gate is needed: only feature version 4 has unlisted conditions.
 **Tests.** `TestResultsOfOwnRulesDoNotDoubleAFullLedger`. `TestUnlistedFindingsChangeNoVerdict` compares random histories with an unlimited ledger.
 
 **Cost.** The same run now peaks at 606 MiB, against 558 before the step, and survives its restart. The ledger grows by 42%, and stops with `ledger-limit`. The step reports 32 million violations in 79 s, on a busy machine.
+`BenchmarkOwnRules` took 2.6 to 4.2 µs of CPU time for an action, against 2.8 to 5.0 before, in two alternating runs on that machine.

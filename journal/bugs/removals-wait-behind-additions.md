@@ -11,7 +11,7 @@
 
 **Fix.** Such a request may use a further twentieth of both limits. A ledger stops at `limits.ledger_bytes` itself, so other requests are now refused at 95% of that.
 
-**Still open.** Removals in a later request than one with mostly additions. No limit can admit every such backlog, since its peak must be evaluated.
+**Still open.** Removals in a later request than one with mostly additions. No limit can admit every such backlog, since its peak must be evaluated. [The proof](two-histories-with-one-input.md) has the details.
 
 **Tests.** `TestFullLedgerAdmitsAdditionsThatComeWithRemovals`, `TestOpenBugRemovalsWaitBehindARefusedRequest`.
 
