@@ -26,7 +26,9 @@ func TestCellThatLacksALaterCellEndsTheFeedOfTheFleet(t *testing.T) {
 		defer close(ended)
 		emptied.sendRequest("GET /v1/fleet/alerts?follow=true", nil)
 	}()
-	require.Eventually(t, func() bool { return emptied.sendRequest("GET /v1/fleet/alerts", nil).code == http.StatusServiceUnavailable }, waitTimeout, pollInterval)
+	require.Eventually(t, func() bool {
+		return emptied.sendRequest("GET /v1/fleet/alerts", nil).code == http.StatusServiceUnavailable
+	}, waitTimeout, pollInterval)
 	<-ended
 	requireReply(t, emptied.sendRequest("GET /v1/fleet/alerts?follow=true", nil), http.StatusServiceUnavailable, "lacks cell c3")
 }
