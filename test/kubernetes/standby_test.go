@@ -304,10 +304,10 @@ func replaceReleasedAgent(t *testing.T, binary string) {
 	})
 	successor := e.startReadyAgent(harness.Binary, apiServerCluster)
 	e.waitUntilCurrent(apiServerCluster)
-	// The released agent sends nothing while it reloads for the new feature version. Nothing else may cost it the lease.
+	// An agent of 0.3.0 sends nothing while it reloads for the new feature version. Nothing else may cost a released agent the lease.
 	if log := successor.ReadLog(); strings.Contains(log, "took the lease") {
 		require.Contains(t, log, "former_holder_state=stalled")
-		require.Contains(t, released.ReadLog(), "reading the cluster again")
+		require.Regexp(t, `reading the cluster again.*the own counters, the feature version, the readable kinds .* changed`, released.ReadLog())
 	}
 	released.Kill()
 	successor.WaitForOutput("sending a snapshot")
