@@ -175,7 +175,9 @@ func (h *hedgedCall) startAttemptOn(ctx context.Context, index int) {
 	ctx, cancel := context.WithCancel(ctx)
 	started := attempt{time.Now(), cancel, new(atomic.Bool)}
 	h.inFlight[n] = started
-	if h.request.hedgeDelay > 0 {
+	if isFirst := len(h.inFlight) == 1 && h.failureCount == 0; isFirst && h.request.minFirstHedgeDelay > h.request.hedgeDelay {
+		h.timer.Reset(h.request.minFirstHedgeDelay)
+	} else if h.request.hedgeDelay > 0 {
 		h.timer.Reset(h.request.hedgeDelay)
 	}
 	if h.request.isLong && len(h.pool.nodes) > 1 {

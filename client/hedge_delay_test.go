@@ -1,6 +1,7 @@
 package client
 
 import (
+	"context"
 	"net/http"
 	"testing"
 	"time"
@@ -24,9 +25,9 @@ func TestHedgeDelayFollowsTheIntervalOfTheLeader(t *testing.T) {
 		require.NoError(t, err)
 	}
 	sendFrame(follower)
-	require.Equal(t, c.options.HedgeDelay, pool.computeHedgeDelay(0, false), "a follower's interval counts while the leader is healthy")
+	require.Equal(t, c.options.HedgeDelay, pool.computeHedgeDelay(0), "a follower's interval counts while the leader is healthy")
 	sendFrame(leader)
-	require.Equal(t, pacedHedgeFactor*interval, pool.computeHedgeDelay(0, false))
+	require.Equal(t, pacedHedgeFactor*interval, pool.computeHedgeDelay(0))
 
 	pool.batchInterval.Store(0)
 	leader.avoid()
@@ -46,4 +47,17 @@ func TestOnlyABatchOfHeartbeatsIsHedgedLater(t *testing.T) {
 	require.NoError(t, c.Send(t.Context(), []action.Action{heartbeat, heartbeat}))
 	require.GreaterOrEqual(t, time.Since(startTime), heartbeatHedgeDelay)
 	require.Len(t, listIDs(true, healthy), 1)
+}
+
+func TestHeartbeatReachesTheLastOfFiveNodesWithinItsLifetime(t *testing.T) {
+	newPausedNode := func() *fakeNode { return startFakeNode(t).setHandler(blockUntilCancelled) }
+	nodes := []*fakeNode{newPausedNode(), newPausedNode(), newPausedNode(), newPausedNode(), startFakeNode(t)}
+	// A stall of the machine can use up one lifetime, so each attempt has a new client.
+	require.Eventually(t, func() bool {
+		c := newTestClient(t, Options{}, nodes...)
+		c.homePool.leadership.record(c.homePool.nodes[0], true)
+		ctx, cancel := context.WithTimeout(t.Context(), heartbeatLifetime)
+		defer cancel()
+		return c.Send(ctx, []action.Action{{Cluster: "eu-1", Version: 1, Body: &action.Heartbeat{}}}) == nil
+	}, waitTimeout, time.Millisecond)
 }

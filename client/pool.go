@@ -27,8 +27,8 @@ const (
 	// A cell that paces its sources has so many that their hedges can saturate it, whatever the budget of each. So a hedge
 	// waits for pacedHedgeFactor batch intervals (journal/agent-hedges.md).
 	pacedHedgeFactor = 2
-	// heartbeatHedgeDelay exceeds the time for which a node with many clusters holds heartbeats back, and leaves the hedge
-	// half of heartbeatLifetime. No alert waits for a heartbeat.
+	// heartbeatHedgeDelay exceeds the time for which a node with many clusters holds heartbeats back, and leaves the other
+	// nodes half of heartbeatLifetime. No alert waits for a heartbeat.
 	heartbeatHedgeDelay = 450 * time.Millisecond
 	// maxLostHedges is the number of hedges in a row that a node must lose to be avoided. One lost packet causes one.
 	maxLostHedges = 2
@@ -197,11 +197,8 @@ func (p *nodePool) probeReadiness(n *node) {
 }
 
 // computeHedgeDelay follows the observed latency, so that a busy cell does not get every batch twice.
-func (p *nodePool) computeHedgeDelay(bodyBytes int, hasOnlyHeartbeats bool) time.Duration {
+func (p *nodePool) computeHedgeDelay(bodyBytes int) time.Duration {
 	minDelay := max(p.client.options.HedgeDelay, pacedHedgeFactor*time.Duration(p.batchInterval.Load()))
-	if hasOnlyHeartbeats && p.findHealthyLeader() != nil {
-		minDelay = max(minDelay, heartbeatHedgeDelay)
-	}
 	adaptiveDelay := max(minDelay, 2*time.Duration(p.averageLatency.Load()))
 	if bodyBytes >= minBulkBytes {
 		adaptiveDelay *= bulkHedgeFactor

@@ -85,6 +85,8 @@ type request struct {
 	timeout time.Duration
 	// hedgeDelay is the time after which the next node is tried too. 0 disables hedging.
 	hedgeDelay time.Duration
+	// minFirstHedgeDelay applies to the first attempt alone.
+	minFirstHedgeDelay time.Duration
 	// isLong marks a request that takes long on a healthy node too. The next node is then tried as soon as one is silent.
 	isLong bool
 	// isBatch subjects the attempts to the budgets of the pool and the send slots of its nodes. accept must read the

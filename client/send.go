@@ -159,7 +159,7 @@ func (c *Client) postBatch(ctx context.Context, pool *nodePool, batch Batch) err
 
 // postToPool takes the size of the body before compression as bodyBytes.
 func postToPool(ctx context.Context, pool *nodePool, batch Batch, bodyBytes int) error {
-	hedgeDelay := pool.computeHedgeDelay(bodyBytes, batch.HasOnlyHeartbeats)
+	hedgeDelay := pool.computeHedgeDelay(bodyBytes)
 	r := &request{
 		method:        http.MethodPost,
 		path:          "/v1/actions",
@@ -175,6 +175,9 @@ func postToPool(ctx context.Context, pool *nodePool, batch Batch, bodyBytes int)
 		retry:         true,
 		accept:        readAcknowledgement,
 		bufferBytes:   acknowledgementBytes,
+	}
+	if batch.HasOnlyHeartbeats && pool.findHealthyLeader() != nil {
+		r.minFirstHedgeDelay = heartbeatHedgeDelay
 	}
 	if !r.prefersLeader {
 		if pool.bulkBalancer.isIdle() {

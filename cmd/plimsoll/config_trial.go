@@ -177,11 +177,12 @@ func (t *configTest) testArchive(command *cobra.Command, flags *clientFlags) err
 			return err
 		}
 		for _, name := range slices.Sorted(maps.Keys(observers)) {
-			if observer := observers[name]; observer.Result != nil {
+			observer := observers[name]
+			if observer.HasMoved {
+				t.reportUntested(fmt.Sprintf("Cluster %s has moved, and is tested only in the time that it spent in this cell. Pass --timeline for another.", name))
+			}
+			if observer.Result != nil {
 				testedNames[name], actionCount = true, actionCount+observer.ActionCount
-				if observer.HasMoved && len(t.clusters) > 0 {
-					t.reportUntested(fmt.Sprintf("Cluster %s has moved, and is tested only in the time that it spent in this cell. Pass --timeline for another.", name))
-				}
 				if err := t.printResult(*observer.Result); err != nil {
 					return err
 				}

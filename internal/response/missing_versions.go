@@ -8,6 +8,7 @@ import (
 
 	"github.com/to-harbor/plimsoll/action"
 	"github.com/to-harbor/plimsoll/api"
+	"github.com/to-harbor/plimsoll/internal/engine/cluster"
 	"github.com/to-harbor/plimsoll/internal/engine/ledger"
 )
 
@@ -100,14 +101,23 @@ func (b *ReportBuilder) isMissing(version int64) bool {
 
 func (b *ReportBuilder) countAlerts() int { return b.earlierAlertCount + len(b.alertVersions) }
 
-// StartEpoch continues the report in the next epoch, from version 1. It reports false, and changes nothing, unless a condition
-// still stands at the end of replays that have missed no version.
+// findLastVersion returns the lastVersion of b.epoch, which is 0 if the incident's last alert precedes that epoch.
+func (b *ReportBuilder) findLastVersion() int64 {
+	if epoch, _, err := action.ParseID(b.incident.LastAlertID); err == nil && cluster.CompareEpochs(epoch, b.epoch) > 0 {
+		return math.MaxInt64
+	}
+	return getAlertVersion(b.incident.LastAlertID, b.epoch)
+}
+
+// StartEpoch continues the report in the next epoch, from version 1. It reports false, and changes nothing, unless the replays
+// have missed no version, and a condition still stands at their end or a later epoch has an alert.
 func (b *ReportBuilder) StartEpoch(epoch string) bool {
-	if b.isComplete || !b.HasReplayed() || b.nextVersion <= b.lastVersion || len(b.missingVersions) > 0 || !b.hasStandingCondition() {
+	continuesLater := b.lastVersion == math.MaxInt64 || b.nextVersion > b.lastVersion && b.hasStandingCondition()
+	if b.isComplete || !b.HasReplayed() || len(b.missingVersions) > 0 || !continuesLater {
 		return false
 	}
 	b.epoch, b.earlierAlertCount, b.pendingAlerts = epoch, b.countAlerts(), nil
-	b.firstVersion, b.nextVersion, b.lastVersion = 0, 1, getAlertVersion(b.incident.LastAlertID, epoch)
+	b.firstVersion, b.nextVersion, b.lastVersion = 0, 1, b.findLastVersion()
 	clear(b.alertVersions)
 	clear(b.holderVersions)
 	return true

@@ -97,7 +97,8 @@ type ReportBuilder struct {
 	// epoch is that of all versions here. earlierAlertCount counts the alerts of the incident's earlier epochs.
 	epoch             string
 	earlierAlertCount int
-	// firstVersion is that of the action that opened the incident, and lastVersion that of its last alert in the same epoch.
+	// firstVersion is that of the action that opened the incident, and lastVersion that of its last alert, or math.MaxInt64
+	// if that is in a later epoch.
 	firstVersion, lastVersion int64
 	// conditions has the incident's conditions that have been named so far, and is nil for one that does not stand.
 	conditions    map[api.ConditionKey]*standingCondition
@@ -136,7 +137,7 @@ func NewReportBuilder(incident *api.Incident) *ReportBuilder {
 	if fields := strings.SplitN(incident.ID, ":", 3); len(fields) == 3 && len(b.scopes) > 0 {
 		b.firstVersion = cmp.Or(getAlertVersion(incident.FirstAlertID, incident.Cluster), getAlertVersion(fields[0]+":"+fields[1], incident.Cluster))
 	}
-	b.lastVersion = max(b.firstVersion, getAlertVersion(incident.LastAlertID, incident.Cluster))
+	b.lastVersion = max(b.firstVersion, b.findLastVersion())
 	b.nextVersion, b.isComplete = b.firstVersion, b.firstVersion == 0
 	return b
 }

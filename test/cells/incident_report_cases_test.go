@@ -108,6 +108,18 @@ func TestIncidentReportFollowsEverySubjectEpochAndCharge(t *testing.T) {
 			require.Equal(t, ended.Time, exposure.Until)
 		}
 	})
+	t.Run("alerts in three epochs", func(t *testing.T) {
+		objects := append(slices.Clone(breach), formatGPUPod("second", "a", "n", 1), formatGPUPod("third", "a", "n", 1), formatGPUPod("fourth", "a", "n", 1))
+		checkBodies(t, operator, "three", 1, objects[:6]...)
+		checkBodies(t, operator, "three@2", 1, `"snapshot":{"objects":`+joinBodies(objects[:6])+"}", objects[6])
+		checkBodies(t, operator, "three@3", 1, `"snapshot":{"objects":`+joinBodies(objects[:7])+"}", objects[7])
+		report := readReport(t, "three:5:node-overcommit", 4, true)
+		require.Len(t, report.Exposures, 5)
+		for _, exposure := range report.Exposures {
+			require.Equal(t, exposure.Tenant == "acme", exposure.IsOffender, "%+v", exposure)
+		}
+		require.Equal(t, []string{"A condition still stood at three@3:2, the last action that was replayed."}, report.Limitations)
+	})
 	t.Run("growth of a pod raises an alert", func(t *testing.T) {
 		checkBodies(t, operator, "growth", 1, append(breach, formatGPUPod("legal", "g", "n", 8))...)
 		exposures := readReport(t, "growth:5:node-overcommit", 2, true).Exposures

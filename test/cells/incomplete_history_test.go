@@ -44,6 +44,7 @@ func TestConfigTestFailsForActionsThatItHasNotEvaluated(t *testing.T) {
 	for name, expectedExitCode := range map[string]int{"eu-complete": 0, "eu-lost": 3, "eu-waiting": 3, "eu-moved": 3} {
 		runCommand(t, cell, expectedExitCode, "config", "test", candidate, "--cluster", name, "--since", since)
 	}
+	require.Contains(t, runCommand(t, cell, 3, "config", "test", candidate, "--since", since), "eu-moved has moved")
 }
 
 func TestUsageFailsWithoutTheTimeOfARemovedCell(t *testing.T) {
