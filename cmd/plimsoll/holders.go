@@ -91,7 +91,7 @@ func (f *holdersFlags) listHolders(command *cobra.Command, _ []string) error {
 		cells = cellMap.Cells
 		return cmp.Or(mapErr, err)
 	}, func() (err error) {
-		list, err = f.searchArchives(command, cells)
+		list, err = f.searchArchives(command, cells, status.Clusters)
 		return err
 	})
 	if err != nil {
@@ -131,8 +131,8 @@ func warnOfStaleHolders(command *cobra.Command, list *api.HolderList, epochs []a
 }
 
 // searchArchives reads the archive of the cluster's owner, and then those of the other cells, which may have had it before a move.
-func (f *holdersFlags) searchArchives(command *cobra.Command, cells []api.Cell) (api.HolderList, error) {
-	list, err := f.searchArchive(command)
+func (f *holdersFlags) searchArchives(command *cobra.Command, cells []api.Cell, epochs []api.ClusterStatus) (api.HolderList, error) {
+	list, err := f.searchArchive(command, epochs)
 	if err == nil || len(cells) < 2 || f.window.url == "" {
 		return list, err
 	}
@@ -142,7 +142,7 @@ func (f *holdersFlags) searchArchives(command *cobra.Command, cells []api.Cell) 
 			continue
 		}
 		f.window.selectMember(cell.Name)
-		list, cellErr := f.searchArchive(command)
+		list, cellErr := f.searchArchive(command, epochs)
 		if cellErr == nil {
 			return list, nil
 		}
@@ -151,7 +151,8 @@ func (f *holdersFlags) searchArchives(command *cobra.Command, cells []api.Cell) 
 	return api.HolderList{}, err
 }
 
-func (f *holdersFlags) searchArchive(command *cobra.Command) (api.HolderList, error) {
+// searchArchive takes the owner's present status of the cluster as epochs, or nil.
+func (f *holdersFlags) searchArchive(command *cobra.Command, epochs []api.ClusterStatus) (api.HolderList, error) {
 	if f.at.IsZero() {
 		return api.HolderList{}, errArchiveNeedsTime
 	}
@@ -188,7 +189,18 @@ func (f *holdersFlags) searchArchive(command *cobra.Command) (api.HolderList, er
 	if err := archiveindex.NewReader(replay).RunContinuation(command.Context(), continuation, f.at.Time); err != nil {
 		return api.HolderList{}, err
 	}
-	return search.GetList(func(string) []api.VersionRange { return nil }, continuation.Gaps[name]...)
+	findEpoch := func(epoch string) (found api.ClusterStatus) {
+		if index := slices.IndexFunc(epochs, func(listed api.ClusterStatus) bool { return listed.Cluster == epoch }); index >= 0 {
+			found = epochs[index]
+		}
+		return found
+	}
+	laterGaps := continuation.Gaps[name]
+	if departure, hasMoved := continuation.Departures[name]; hasMoved && findEpoch(departure.Cluster).Cluster == "" {
+		laterGaps = append(laterGaps, departure)
+	}
+	search.AddLaterSkips(func(epoch string) []api.SourceFault { return findEpoch(epoch).SourceFaults })
+	return search.GetList(func(epoch string) []api.VersionRange { return findEpoch(epoch).LostWindows }, laterGaps...)
 }
 
 // queryCellOrArchive calls readArchive if the flags name an archive, or if the history of the cell has expired.

@@ -107,6 +107,7 @@ func runNode(signalContext context.Context, flags *serveFlags, endpoint *apiEndp
 	endpoint.serverOptions.IsContended = machine.StartThreadBalancer(ctx).IsContended
 	ownership, pagingLoop := endpoint.serverOptions.Ownership, host.StartLoop()
 	view := fleet.NewView(ownership, endpoint.serverOptions.CellCredentials)
+	options.ReadMovedEpochs = view.ReadMovedEpochs
 	served, err := service.Open(wrapPlatform(machine.Platform), service.Options{
 		Node: options, Ownership: ownership, Mover: fleet.NewHostOptions(view), PagingLoop: pagingLoop, Transport: delivery,
 		Archive: archiver.Environment{OpenStore: func(ctx context.Context, url string) (archive.Store, error) {

@@ -126,7 +126,28 @@ func (r *Reader) Summarize(ctx context.Context, query intervals.Query) (*interva
 	}
 	total.AddLaterGaps(continuation.Gaps)
 	total.AddLaterSilences(continuation.SilentUntil)
+	if err := r.addLaterDelays(ctx, total); err != nil {
+		return nil, err
+	}
 	return total, nil
+}
+
+// addLaterDelays reads whether the delays at the end of total's last index have lasted, unless the archive lacks that time.
+func (r *Reader) addLaterDelays(ctx context.Context, total *intervals.Summary) error {
+	query, isNeeded := total.NewDelayQuery()
+	if !isNeeded {
+		return nil
+	}
+	later := intervals.NewSummary(query)
+	indexes, err := r.listIndexes(ctx, query.Since, query.Until)
+	if err == nil {
+		err = r.addTime(ctx, later, query, query, indexes)
+	}
+	if _, isMissing := errors.AsType[*node.MissingWindowError](err); err != nil && !isMissing {
+		return err
+	}
+	total.AddLaterDelays(later)
+	return nil
 }
 
 // addTime adds the time of added, which is a part of that of query, to total.

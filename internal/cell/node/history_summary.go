@@ -3,6 +3,7 @@ package node
 import (
 	"context"
 	"fmt"
+	"maps"
 	"slices"
 	"time"
 
@@ -63,11 +64,15 @@ func (n *Node) summarizeHistory(ctx context.Context, query intervals.Query) (sum
 		if err == nil {
 			summary, err = start.summarize(query, groups, replayedUntil, query.SelectsCluster)
 		}
+		later := laterFaults{verdicts: verdicts}
+		if err == nil {
+			later.moved, err = n.readMovedEpochs(ctx, slices.Collect(maps.Keys(summary.Clusters))...)
+		}
 		if err != nil {
 			return err
 		}
-		summary.AddNextLostWindows(replayedUntil, newLostWindowLister(verdicts))
-		undated := summary.AddLaterSkips(newSourceFaultLister(verdicts))
+		summary.AddNextLostWindows(replayedUntil, later.listLostWindows)
+		undated := summary.AddLaterSkips(later.listSourceFaults)
 		if len(undated) == 0 || start == histories[0] || histories[0].getStartTime().After(query.Since) {
 			return nil
 		}
@@ -76,7 +81,7 @@ func (n *Node) summarizeHistory(ctx context.Context, query intervals.Query) (sum
 		})
 		longer, err := histories[0].summarize(query, groups, replayedUntil, func(name string) bool { return slices.Contains(undated, name) })
 		if err == nil {
-			longer.AddLaterSkips(newSourceFaultLister(verdicts))
+			longer.AddLaterSkips(later.listSourceFaults)
 			summary.ReplaceSkips(longer)
 		}
 		return err

@@ -37,7 +37,7 @@ func (n *Node) ReplayTimeline(ctx context.Context, query intervals.TimelineQuery
 		if err := start.replayCluster(query.Cluster, query.Until, recorder); err != nil {
 			return err
 		}
-		timeline = recorder.GetTimeline(newLostWindowLister(verdicts))
+		timeline = recorder.GetTimeline(laterFaults{verdicts: verdicts}.listLostWindows)
 		return nil
 	})
 	if err == nil && len(timeline.States) == 0 {

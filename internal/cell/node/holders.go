@@ -80,13 +80,17 @@ func (n *Node) ListHolders(ctx context.Context, query api.HolderQuery) (list api
 	if query.IsPresent() {
 		return n.listPresentHolders(ctx, name, query)
 	}
+	moved, err := n.readMovedEpochs(ctx, name)
+	if err != nil {
+		return list, err
+	}
 	if err := n.acquireHistorySlot(ctx); err != nil {
 		return list, err
 	}
 	defer n.releaseHistorySlot()
 	err = n.readHistories(ctx, func(histories []*history, verdicts *verdict.Store) (err error) {
 		// The oldest history dates the most starts.
-		list, err = n.searchHolders(histories[0], verdicts, query)
+		list, err = n.searchHolders(histories[0], laterFaults{verdicts, moved}, query)
 		return err
 	})
 	if errors.Is(err, verdict.ErrExpired) {
@@ -95,7 +99,7 @@ func (n *Node) ListHolders(ctx context.Context, query api.HolderQuery) (list api
 	return list, err
 }
 
-func (n *Node) searchHolders(start *history, verdicts *verdict.Store, query api.HolderQuery) (api.HolderList, error) {
+func (n *Node) searchHolders(start *history, later laterFaults, query api.HolderQuery) (api.HolderList, error) {
 	name, _ := action.SplitEpoch(query.Cluster)
 	search := intervals.NewHolderSearch(query, start.getStartTime())
 	search.MaxHolderCount = n.getMaxHolderCount()
@@ -103,25 +107,11 @@ func (n *Node) searchHolders(start *history, verdicts *verdict.Store, query api.
 	if err != nil && !errors.Is(err, intervals.ErrComplete) {
 		return api.HolderList{}, err
 	}
-	search.AddLaterSkips(newSourceFaultLister(verdicts))
-	return search.GetList(newLostWindowLister(verdicts))
-}
-
-func newLostWindowLister(verdicts *verdict.Store) func(epoch string) []api.VersionRange {
-	return func(epoch string) []api.VersionRange {
-		published, _ := verdicts.FindCluster(epoch)
-		return published.LostWindows
-	}
+	search.AddLaterSkips(later.listSourceFaults)
+	return search.GetList(later.listLostWindows)
 }
 
 var errLongRead = errors.New("the query examines more than maxLiveHolderCount objects")
-
-func newSourceFaultLister(verdicts *verdict.Store) func(epoch string) []api.SourceFault {
-	return func(epoch string) []api.SourceFault {
-		published, _ := verdicts.FindCluster(epoch)
-		return published.SourceFaults
-	}
-}
 
 // ledgerHolders is what a ledger had at a version.
 type ledgerHolders struct {
@@ -237,7 +227,7 @@ func (n *Node) addStartTimes(ctx context.Context, name string, filter api.Holder
 		if index < 0 {
 			return nil
 		}
-		dated, err := n.searchHolders(histories[index], verdicts, api.HolderQuery{Cluster: present.epoch, HolderFilter: filter, Version: present.version})
+		dated, err := n.searchHolders(histories[index], laterFaults{verdicts: verdicts}, api.HolderQuery{Cluster: present.epoch, HolderFilter: filter, Version: present.version})
 		timesByVersion := map[int64]time.Time{}
 		for _, holding := range dated.Holders {
 			timesByVersion[holding.StartVersion] = holding.StartTime

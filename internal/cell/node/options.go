@@ -2,10 +2,12 @@ package node
 
 import (
 	"cmp"
+	"context"
 	"log/slog"
 	"runtime"
 	"time"
 
+	"github.com/to-harbor/plimsoll/api"
 	"github.com/to-harbor/plimsoll/internal/cell/checkpoint"
 	"github.com/to-harbor/plimsoll/internal/cell/ingest"
 	"github.com/to-harbor/plimsoll/internal/cell/pipeline"
@@ -88,6 +90,8 @@ type Options struct {
 	MinPackedClusters int
 	// ManyClusterCount is pipeline.Options.ManyClusterCount.
 	ManyClusterCount int
+	// ReadMovedEpochs, unless it is nil, returns the status of each epoch of those clusters of names that have moved to other cells.
+	ReadMovedEpochs func(ctx context.Context, names []string) (map[string]api.ClusterStatus, error)
 	// CheckSecrets, unless it is nil, fails if the node cannot read a secret that the configuration names.
 	CheckSecrets func(*config.Config) error
 	// GetArchivedIndexes, unless it is nil, returns the index of each group after which the archive still needs the log at

@@ -17,11 +17,13 @@ type Continuation struct {
 	Gaps map[string][]api.HistoryGap
 	// SilentUntil has the time of each cluster's first contact after at, or else the end of the last summary.
 	SilentUntil map[string]time.Time
+	// Departures has a gap for each cluster that has moved away before that contact. Only its next cell knows of a lost window.
+	Departures map[string]api.HistoryGap
 }
 
 // NewContinuation takes over ends, which has the end of each cluster's chain at the time at.
 func NewContinuation(at time.Time, ends map[string]ChainEnd) *Continuation {
-	return &Continuation{at: at, ends: ends, Gaps: map[string][]api.HistoryGap{}, SilentUntil: map[string]time.Time{}}
+	return &Continuation{at: at, ends: ends, Gaps: map[string][]api.HistoryGap{}, SilentUntil: map[string]time.Time{}, Departures: map[string]api.HistoryGap{}}
 }
 
 // IsComplete reports whether no later summary can add a gap.
@@ -51,8 +53,13 @@ func (c *Continuation) AddSummary(later *Summary, followsMissingTime bool) {
 			if index := slices.IndexFunc(history.Contacts, func(contact Period) bool { return contact.Until.After(c.at) }); index >= 0 {
 				c.SilentUntil[name] = history.Contacts[index].Since
 			}
-			if history.End.Epoch != "" && !history.hasContactAfter(c.at) {
-				continue
+			if !history.hasContactAfter(c.at) {
+				if history.End.Epoch != "" {
+					continue
+				}
+				if slices.ContainsFunc(history.Gaps, func(gap api.HistoryGap) bool { return gap.Reason == api.GapMoved }) {
+					c.Departures[name] = api.HistoryGap{Cluster: end.Epoch, Reason: api.GapMoved, Since: end.EvaluatedAt}
+				}
 			}
 		}
 		delete(c.ends, name)

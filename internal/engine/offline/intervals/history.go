@@ -42,6 +42,11 @@ type ClusterHistory struct {
 	clock versionClock
 	// silentUntil is a time after the query's until which the cluster has had no further contact, or zero.
 	silentUntil time.Time
+	// followedUntil is a time after Observed until which Gaps is known, or zero.
+	followedUntil time.Time
+	// departedEnd is the chain's end at departedAt, when the cluster last left the cell or was deleted. Both are zero in an index.
+	departedEnd ChainEnd
+	departedAt  time.Time
 }
 
 // RuleSettings is what applied to the rules of a cluster from Since until the next RuleSettings.
@@ -162,7 +167,7 @@ func (h *ClusterHistory) appendLater(later *ClusterHistory, boundary time.Time) 
 		h.addRuleSettings(described)
 	}
 	h.appendGaps(later.Gaps, boundary)
-	h.appendSkips(later.Skips)
+	h.appendSkips(later, boundary)
 	h.silentUntil = later.silentUntil
 	evaluatedAt := findLatest(h.End.EvaluatedAt, later.End.EvaluatedAt)
 	h.End, h.End.EvaluatedAt = later.End, evaluatedAt
@@ -215,7 +220,7 @@ func (h *ClusterHistory) listGaps(query *Query) []api.HistoryGap {
 
 // isBrief reports whether gap is a delay that has not ended, and is not known to reach minReportedDelay.
 func (h *ClusterHistory) isBrief(gap api.HistoryGap, query *Query) bool {
-	knownUntil := findLatest(query.Until, h.silentUntil)
+	knownUntil := findLatest(query.Until, findLatest(h.silentUntil, h.followedUntil))
 	if last := len(h.Observed) - 1; last >= 0 {
 		knownUntil = findLatest(knownUntil, h.Observed[last].Until)
 	}

@@ -181,8 +181,11 @@ func (r *Recorder) updateInventoryHolders(filter api.HolderFilter) {
 
 // ObserveOutcome takes the outcome of a step.
 func (r *Recorder) ObserveOutcome(outcome *cluster.Outcome, _ time.Time) error {
+	previousEnd := r.getChainEnd()
 	if r.observeOutcome(outcome, r.evaluatedBefore); r.now.IsZero() {
 		r.history.Start = r.getChainEnd()
+	} else if r.epoch == "" && previousEnd.Epoch != "" {
+		r.history.departedEnd, r.history.departedAt = previousEnd, r.now
 	}
 	query := &r.summary.query
 	isInQuery := !r.now.Before(query.Since) && r.now.Before(query.Until)

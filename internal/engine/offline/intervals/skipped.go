@@ -111,15 +111,20 @@ func getEndOrLatest(gap api.HistoryGap) time.Time {
 	return gap.Until
 }
 
-// appendSkips takes those of a later replay, and dates the ones that precede it.
-func (h *ClusterHistory) appendSkips(skips []api.HistoryGap) {
-	h.clock.record(h.End, false)
-	for _, gap := range skips {
+// appendSkips takes those of a replay from boundary on, and dates the ones that precede it.
+func (h *ClusterHistory) appendSkips(later *ClusterHistory, boundary time.Time) {
+	if h.End.Epoch != "" {
+		h.clock.record(h.End, false)
+	}
+	for _, gap := range later.Skips {
 		if gap.Since.IsZero() {
 			dated, _ := h.clock.dateSkip(gap.Cluster, gap.From, gap.Until)
 			gap.Since = dated.Since
 		}
 		h.addSkip(gap)
+	}
+	if h.End.Epoch != "" && later.End.Epoch != "" && later.End.Epoch != h.End.Epoch {
+		h.clock.record(ChainEnd{Epoch: later.End.Epoch, EvaluatedAt: boundary}, false) // That epoch had no version before.
 	}
 }
 
@@ -128,12 +133,16 @@ func (h *ClusterHistory) appendSkips(skips []api.HistoryGap) {
 func (s *Summary) AddLaterSkips(listFaults func(epoch string) []api.SourceFault) (undated []string) {
 	for _, name := range s.listClusterNames() {
 		history := s.Clusters[name]
-		for _, version := range listSkippedVersions(listFaults(history.End.Epoch)) {
+		end, until := history.End, time.Time{}
+		if end.Epoch == "" {
+			end, until = history.departedEnd, history.departedAt
+		}
+		for _, version := range listSkippedVersions(listFaults(end.Epoch)) {
 			isKnown := slices.ContainsFunc(history.Skips, func(gap api.HistoryGap) bool {
-				return gap.Cluster == history.End.Epoch && gap.From <= version && version <= gap.To
+				return gap.Cluster == end.Epoch && gap.From <= version && version <= gap.To
 			})
-			switch gap, isDated := history.clock.dateSkip(history.End.Epoch, version, time.Time{}); {
-			case isKnown || version > history.End.Version:
+			switch gap, isDated := history.clock.dateSkip(end.Epoch, version, until); {
+			case isKnown || version > end.Version:
 			case isDated:
 				history.addSkip(gap)
 			default:
