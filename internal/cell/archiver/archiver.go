@@ -63,6 +63,8 @@ type Archiver struct {
 	// followerWait belongs to the holder of isUploading.
 	followerWait followerWait
 
+	timelineStart timelineStart
+
 	storeMutex sync.Mutex
 	storeURL   string
 	store      archive.Store

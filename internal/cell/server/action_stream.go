@@ -204,13 +204,13 @@ func (a *actionStream) startBatch(r *http.Request, header actionstream.Header, r
 		recycleBuffer(buffer) // An error may refer to it.
 	}
 	isEmpty := err == nil && request.CountActions() == 0
-	// The check of a lease blocks, as does the assignment of a new cluster.
+	// The check of a lease blocks, as do the assignment of a new cluster and the start of a timeline.
 	needsLeaseCheck := err == nil && !isEmpty && leaseHolder != ""
 	if err == nil && !isEmpty && !needsLeaseCheck {
 		err = a.server.commitActionsAsync(r, request, finish)
 	}
 	switch {
-	case needsLeaseCheck || errors.Is(err, fleet.ErrUnassigned):
+	case needsLeaseCheck || errors.Is(err, fleet.ErrUnassigned) || errors.Is(err, errStartingTimeline):
 		if err := reserved.grow(commitGoroutineBytes); err != nil {
 			finish(err)
 			break

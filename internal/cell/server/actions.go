@@ -119,6 +119,9 @@ func (s *Server) submitActions(r *http.Request, leaseHolder string, request *ing
 		err = s.checkExpectedGrant(r)
 	}
 	if err == nil {
+		err = s.waitForTimelineStart(ctx)
+	}
+	if err == nil {
 		err = s.checkLeaseHolder(ctx, leaseHolder, clusters)
 	}
 	if err != nil {
@@ -151,6 +154,9 @@ func (s *Server) commitActionsAsync(r *http.Request, request *ingest.Request, do
 	clusters, admittedBy, err := s.admitRequest(r, "", request, ownership.CheckClusters)
 	if err != nil {
 		return err
+	}
+	if s.isStartingTimeline() {
+		return errStartingTimeline
 	}
 	needsBarrier := s.needsActionBarrier()
 	s.node.SubmitAsync(request, func(outcome error) {

@@ -47,6 +47,7 @@ type ClusterHistory struct {
 	// departedEnd is the chain's end at departedAt, when the cluster last left the cell or was deleted. Both are zero in an index.
 	departedEnd ChainEnd
 	departedAt  time.Time
+	rollbacks   []rollback
 }
 
 // RuleSettings is what applied to the rules of a cluster from Since until the next RuleSettings.
@@ -166,6 +167,7 @@ func (h *ClusterHistory) appendLater(later *ClusterHistory, boundary time.Time) 
 	for _, described := range later.RuleSettings {
 		h.addRuleSettings(described)
 	}
+	h.recordRollback(later.Start)
 	h.appendGaps(later.Gaps, boundary)
 	h.appendSkips(later, boundary)
 	h.silentUntil = later.silentUntil

@@ -31,6 +31,7 @@ func (s *Summary) BuildReport() api.Report {
 		}
 	}
 	report.Normalize()
+	s.removeRepeatedViolations(&report)
 	return report
 }
 
