@@ -81,6 +81,21 @@ func TestHubWithAStaleLogCatchesUpAndLeads(t *testing.T) {
 	}
 }
 
+func TestRelayedLeaderStaysUntilTheHubHasItsEntries(t *testing.T) {
+	c, hub := startCellWithStaleHub(t, false)
+	c.machines[hub].DiskLatency = 100 * time.Millisecond // Its catch-up takes time.
+	leaders := map[string]bool{}
+	require.True(t, c.RunUntil(10*time.Second, func() bool {
+		for name, running := range c.nodes {
+			if running.IsControlLeader() {
+				leaders[name] = true
+			}
+		}
+		return leaders[hub]
+	}))
+	require.Len(t, leaders, 2, "expected one leader before the hub")
+}
+
 func TestNodeJoinsACellOfFiveThatHasLostTwo(t *testing.T) {
 	c := startCell(t, 5, useDefaults)
 	c.appendActions("n1", time.Second)

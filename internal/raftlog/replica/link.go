@@ -78,12 +78,13 @@ func (s *Set) isWellConnected(p *peer) bool {
 }
 
 // resignIfImpaired steps down if this node reaches a majority only over impaired links, and another voter does without.
-// It starts no transfer, which would need those links.
+// It starts no transfer, which would need those links. A relay gets a transfer instead, since it lacks entries at first and
+// would lose the election.
 func (g *group) resignIfImpaired() (hasResigned bool) {
 	s := g.set
 	isMajority := func(peerCount uint64) bool { return 2*(int(peerCount)+1) > len(g.voters) }
 	if isMajority(s.health.connectedCount) || s.health.underconnectedTicks < s.countTicks(resignationDelay) ||
-		s.tickCount < g.election.nextResignationTick {
+		s.tickCount < g.election.nextResignationTick || s.usesRelay() {
 		return false
 	}
 	hasSuccessor := slices.ContainsFunc(s.peers, func(p *peer) bool {

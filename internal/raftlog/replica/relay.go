@@ -79,6 +79,9 @@ func (s *Set) acceptRelayOffer(name string) {
 	}
 }
 
+// usesRelay reports whether this node has a peer's offer.
+func (s *Set) usesRelay() bool { return s.tickCount < s.relay.acceptedUntilTick }
+
 // isRelayed reports whether the messages of p arrive only through a relay.
 func (s *Set) isRelayed(p *peer) bool {
 	return p.relayedAtTick > p.heardDirectlyAtTick && s.tickCount-p.heardDirectlyAtTick >= s.history.silenceTicks
@@ -93,7 +96,7 @@ func (s *Set) isLinkCut(p *peer) bool {
 // sendThroughRelay sends a further copy of an encoded envelope, if there is a relay and the link to p is cut.
 func (s *Set) sendThroughRelay(p *peer, lane platform.Lane, data []byte) {
 	r := &s.relay
-	if s.tickCount < r.acceptedUntilTick && r.name != p.name && len(data) <= maxRelayedBytes && s.isLinkCut(p) {
+	if s.usesRelay() && r.name != p.name && len(data) <= maxRelayedBytes && s.isLinkCut(p) {
 		s.sendRelayed(r.name, relayedEnvelope{To: p.name, Lane: lane, Data: data})
 	}
 }
