@@ -34,7 +34,7 @@ func TestAlertLinksToItsHoldersOverTime(t *testing.T) {
 
 	page = s.sendRequest(findHoldersRequest(t, s.sendRequest("GET /console/alerts/eu-1:8", nil)), nil)
 	requireReply(t, page, http.StatusOK, "Holders of pool gpus, device d")
-	require.Regexp(t, `(?s)exclusive holds</h2>.*at most 2, and a limit of 1.*</i>acme .*</i>globex .*a/&lt;first&gt;`, page.body)
+	require.Regexp(t, `(?s)exclusive holds</h2>.*at most 2, and a limit of 1.*</svg>acme .*</svg>globex .*a/&lt;first&gt;`, page.body)
 	require.NotContains(t, page.body, "elsewhere")
 
 	for query, expected := range map[string]string{
