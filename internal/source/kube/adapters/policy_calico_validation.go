@@ -39,7 +39,7 @@ var (
 )
 
 func isValidCalicoSelector(c *Context, expression string) bool {
-	c.ChargeWork(len(expression) * 16)
+	c.ChargeWork(len(expression) * 32)
 	expression = strings.Trim(strings.ReplaceAll(expression, "\t", " "), " ")
 	if expression == "" {
 		return true

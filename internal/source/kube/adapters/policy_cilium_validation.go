@@ -244,12 +244,15 @@ func (v ciliumValidator) isValidHTTP(h ciliumHTTP) bool {
 // computePatternCost bounds the work to parse a regular expression. A Unicode class has hundreds of ranges, and the flag i makes the
 // parser visit each character of a range.
 func computePatternCost(pattern string) int {
-	const classUnits, foldedRangeUnits = 1 << 15, 1 << 20
+	const classUnits, foldedByteUnits, foldedRangeUnits = 1 << 15, 1 << 9, 1 << 20
 	units := len(pattern)*elementUnits + (strings.Count(pattern, `\p`)+strings.Count(pattern, `\P`))*classUnits
-	if strings.Contains(pattern, "(?") && (strings.Contains(pattern, `\x{`) || strings.ContainsFunc(pattern, func(r rune) bool { return r > unicode.MaxASCII })) {
+	if !strings.Contains(pattern, "(?") {
+		return units
+	}
+	if strings.Contains(pattern, `\x{`) || strings.ContainsFunc(pattern, func(r rune) bool { return r > unicode.MaxASCII }) {
 		units += strings.Count(pattern, "-") * foldedRangeUnits
 	}
-	return units
+	return units + len(pattern)*foldedByteUnits
 }
 
 // isRejectedByCilium takes a ClusterNetworkPolicy. A peer of nodes needs enable-node-selector-labels, which is off by default.
