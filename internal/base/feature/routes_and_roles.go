@@ -20,3 +20,20 @@ const (
 	// the resources of aggregated APIs, and exempts what software publishes to every user.
 	RolePermissions Gate = Release031
 )
+
+// UnexplainedNodes has a snapshot state a pod as admitted if nothing shows that the binding subresource set its node.
+const UnexplainedNodes Gate = Release031
+
+// The gates of the agent's mapping of devices.
+const (
+	// SetupGaps states a coverage gap for what no rule checks and the followed objects show to be in use.
+	SetupGaps Gate = Release031
+	// ReplicaDeviceIDs takes the IDs in a pod's status as evidence of time-slicing.
+	ReplicaDeviceIDs Gate = Release031
+	// AdmittedKAIShares has a snapshot state an admitted share on a card of unknown size as existing.
+	AdmittedKAIShares Gate = Release031
+	// SharedClaimQueues passes the holder of a claim in Volcano's queues on to another of its pods when one ends.
+	SharedClaimQueues Gate = Release031
+	// UnlistedShareUnits lets a share above 9.2P of a device whose slice is missing keep its capacity in whole units.
+	UnlistedShareUnits Gate = Release031
+)

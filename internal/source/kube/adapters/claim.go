@@ -44,6 +44,7 @@ func adaptClaim(c *Context, claim *resourcev1.ResourceClaim) {
 		isAdmin := ptr.Deref(result.AdminAccess, false)
 		var amounts action.Amounts
 		if len(result.ConsumedCapacity) > 0 {
+			publishOversizedShare(c, &result)
 			units, _ := poolUnits.Get(c, formatPoolName(result.Driver, result.Pool))
 			amounts = units.convertCharges(normalizeCapacities(result.Driver, result.ConsumedCapacity, func(amount resource.Quantity) resource.Quantity { return amount }))
 		}

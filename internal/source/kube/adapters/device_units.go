@@ -1,6 +1,7 @@
 package adapters
 
 import (
+	"maps"
 	"math"
 	"path"
 	"slices"
@@ -10,11 +11,15 @@ import (
 	resourcev1 "k8s.io/api/resource/v1"
 	"k8s.io/apimachinery/pkg/api/resource"
 	"k8s.io/apimachinery/pkg/util/sets"
+	"k8s.io/utils/ptr"
 
 	"github.com/to-harbor/plimsoll/action"
 	"github.com/to-harbor/plimsoll/internal/base/feature"
 	"github.com/to-harbor/plimsoll/internal/base/quantity"
 )
+
+// minCoarseLimit is the lowest limit for which whole units are as exact as a device's charges need.
+const minCoarseLimit = 1 << 20
 
 var (
 	// oversizedLimits maps a pool to the base names of each slice's limits whose thousandths exceed 2^63-1.
@@ -25,16 +30,22 @@ var (
 	// each line, which it keeps while the last slice with such a limit is missing.
 	generationLimits = NewIndex[string]("oversized limits of a generation")
 	generationUnits  = newRetainedTextIndex("generation units")
+	// shareableDevices has "pool/device" of each listed device that allows shares, and the pool of each slice.
+	shareableDevices = NewIndex[struct{}]("shareable devices")
+	// smallCapacities has "pool/name" for the base name of each listed limit below minCoarseLimit.
+	smallCapacities = NewIndex[struct{}]("small capacities")
 )
 
 // deviceUnits lists the base names of the counters and capacities that one pool states in whole units, and not in thousandths.
 type deviceUnits []string
 
 func publishOversizedLimits(c *Context, poolName string, slice *resourcev1.ResourceSlice) {
-	names := sets.New[string]()
+	names, smallNames := sets.New[string](), sets.New[string]()
 	addLimit := func(name string, limit resource.Quantity) {
-		if quantity.ConvertToUnit(limit, action.UnitMilli) == math.MaxInt64 {
+		if thousandths := quantity.ConvertToUnit(limit, action.UnitMilli); thousandths == math.MaxInt64 {
 			names.Insert(path.Base(name))
+		} else if thousandths < 1000*minCoarseLimit {
+			smallNames.Insert(path.Base(name))
 		}
 	}
 	for _, set := range slice.Spec.SharedCounters {
@@ -47,6 +58,7 @@ func publishOversizedLimits(c *Context, poolName string, slice *resourcev1.Resou
 			addLimit(string(name), capacity.Value)
 		}
 	}
+	publishShareEvidence(c, poolName, slice, smallNames)
 	if pool := slice.Spec.Pool; pool.ResourceSliceCount > 1 && c.Options.FeatureVersion.Has(feature.ProvisionalPools) {
 		key := FormatKey(poolName, strconv.FormatInt(pool.Generation, 10))
 		for _, name := range sets.List(names) {
@@ -57,6 +69,37 @@ func publishOversizedLimits(c *Context, poolName string, slice *resourcev1.Resou
 	}
 	for _, name := range sets.List(names) {
 		oversizedLimits.Publish(c, poolName, name)
+	}
+}
+
+// publishShareEvidence publishes what publishOversizedShare reads.
+func publishShareEvidence(c *Context, poolName string, slice *resourcev1.ResourceSlice, smallNames sets.Set[string]) {
+	if !c.Options.FeatureVersion.Has(feature.UnlistedShareUnits) {
+		return
+	}
+	shareableDevices.Publish(c, poolName, struct{}{})
+	for _, name := range sets.List(smallNames) {
+		smallCapacities.Publish(c, FormatKey(poolName, name), struct{}{})
+	}
+	for index := range slice.Spec.Devices {
+		if device := &slice.Spec.Devices[index]; ptr.Deref(device.AllowMultipleAllocations, false) {
+			shareableDevices.Publish(c, FormatKey(poolName, device.Name), struct{}{})
+		}
+	}
+}
+
+// publishOversizedShare lets a share that thousandths cannot hold stand for the limit of its device, whose slice is missing. It does
+// not do so if whole units would round away the charges of another device, or if no slice can show that.
+func publishOversizedShare(c *Context, result *resourcev1.DeviceRequestAllocationResult) {
+	if len(result.ConsumedCapacity) == 0 || !c.Options.FeatureVersion.Has(feature.UnlistedShareUnits) {
+		return
+	}
+	poolName := formatPoolName(result.Driver, result.Pool)
+	for _, name := range slices.Sorted(maps.Keys(result.ConsumedCapacity)) {
+		if base := path.Base(string(name)); quantity.TruncateToUnit(result.ConsumedCapacity[name], action.UnitMilli) == math.MaxInt64 && shareableDevices.Has(c, poolName) &&
+			!shareableDevices.Has(c, FormatKey(poolName, result.Device)) && !smallCapacities.Has(c, FormatKey(poolName, base)) {
+			oversizedLimits.Publish(c, poolName, base)
+		}
 	}
 }
 

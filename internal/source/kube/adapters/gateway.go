@@ -23,6 +23,11 @@ type gateway struct {
 	Spec struct {
 		Listeners []gatewayListener `json:"listeners"`
 	} `json:"spec"`
+	Status struct {
+		Addresses []struct {
+			Value string `json:"value"`
+		} `json:"addresses"`
+	} `json:"status"`
 }
 
 type gatewayListener struct {
@@ -78,6 +83,7 @@ func init() {
 	register(newCaptureAdapter("the hostnames of Gateways",
 		OnCustomResource(commit.NewCustomKind(gatewayGroup, "gateways"), func(c *Context, published *gateway) {
 			gatewayListeners.Publish(c, c.Subject, published.Spec.Listeners)
+			describeGatewayGaps(c, published)
 		}),
 		onRoute("HTTPRoute", "HTTP", "HTTPS"), onRoute("GRPCRoute", "HTTP", "HTTPS"), onRoute("TLSRoute", "TLS"),
 	))
@@ -93,6 +99,7 @@ func onRoute(kind string, protocols ...string) Handler {
 		for _, parent := range route.Spec.ParentRefs {
 			// A route of a Service mesh has no listener.
 			if !parent.isInGatewayGroup() && ptr.Deref(parent.Group, "") != "gateway.networking.x-k8s.io" {
+				describeMeshGap(c, parent)
 				continue
 			}
 			if cmp.Or(parent.Kind, "Gateway") != "Gateway" {

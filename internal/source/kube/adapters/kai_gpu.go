@@ -12,6 +12,7 @@ import (
 	corev1 "k8s.io/api/core/v1"
 
 	"github.com/to-harbor/plimsoll/action"
+	"github.com/to-harbor/plimsoll/internal/base/feature"
 	"github.com/to-harbor/plimsoll/internal/base/quantity"
 	"github.com/to-harbor/plimsoll/internal/source/kube/commit"
 )
@@ -165,5 +166,21 @@ func handleKAIGroupPod(c *Context, pod *corev1.Pod) {
 		}
 	}
 	record := podRecord{request: hashRecord(share), cards: hashRecord(groups), derivation: describeDerivation(isLabelled)}
+	if !isLabelled && share.memoryMiB > 0 && isAdmitted(pod) && c.Options.FeatureVersion.Has(feature.AdmittedKAIShares) {
+		emitUnsizedShare(c, pod, charges, record)
+		return
+	}
 	emitSchedulerCharges(c, pod, kaiScheduler, charges, record)
+}
+
+// emitUnsizedShare states a share on a card without a size. Only its commit shows that it was bound while the node had no label.
+func emitUnsizedShare(c *Context, pod *corev1.Pod, charges []action.Charge, record podRecord) {
+	holder := newPodHolder(pod, kaiScheduler)
+	holder.Charges, holder.Existing = charges, true
+	tieHolder(c, holder, pod, record)
+	c.Contribute(Contribution{Body: holder, Restate: func(_ Contribution, isOwnCommit bool) action.Body {
+		restated := *holder
+		restated.Existing = !isOwnCommit
+		return &restated
+	}})
 }

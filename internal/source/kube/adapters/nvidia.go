@@ -4,7 +4,9 @@ import (
 	"cmp"
 	"math"
 	"regexp"
+	"slices"
 	"strconv"
+	"strings"
 
 	corev1 "k8s.io/api/core/v1"
 	resourcev1 "k8s.io/api/resource/v1"
@@ -45,6 +47,8 @@ var (
 	nvidiaUnitCosts = NewIndex[int64]("NVIDIA unit costs")
 	// nvidiaPluginUnits maps a node to the amount of nvidia.com/gpu that each of its pods has from the device plug-in.
 	nvidiaPluginUnits = NewIndex[int64]("NVIDIA plug-in units")
+	// nvidiaReplicaNodes has each node with a pod whose status shows a replica of a GPU.
+	nvidiaReplicaNodes = NewIndex[struct{}]("nodes with NVIDIA replicas")
 	// nvidiaUnitCounts maps the UID of a node without the label of replicas to its capacity of nvidia.com/gpu, in decimal.
 	nvidiaUnitCounts = newRetainedTextIndex("NVIDIA unit counts")
 )
@@ -164,10 +168,23 @@ func mayHoldWholeGPUs(c *Context, node string, gpuCount int64) bool {
 	for _, unitCount := range nvidiaPluginUnits.List(c, node) {
 		heldCount += unitCount
 	}
-	if heldCount > gpuCount {
+	areReplicas := heldCount > gpuCount || nvidiaReplicaNodes.Has(c, node)
+	if areReplicas {
 		c.AddObjectGap("counter-overcommit does not add time-sliced GPUs of an absent device plug-in to those of DRA without the label nvidia.com/gpu.replicas")
 	}
-	return heldCount <= gpuCount
+	return !areReplicas
+}
+
+// holdsReplica reports whether the kubelet lists a GPU of pod as "UUID::N".
+func holdsReplica(pod *corev1.Pod) bool {
+	for _, status := range slices.Concat(pod.Status.InitContainerStatuses, pod.Status.ContainerStatuses) {
+		for _, allocated := range status.AllocatedResourcesStatus {
+			if allocated.Name == nvidiaResource && len(allocated.Resources) > 0 && strings.Contains(string(allocated.Resources[0].ResourceID), "::") {
+				return true
+			}
+		}
+	}
+	return false
 }
 
 func chargeNVIDIAPod(c *Context, pod *corev1.Pod) {
@@ -179,6 +196,9 @@ func chargeNVIDIAPod(c *Context, pod *corev1.Pod) {
 		return
 	}
 	nvidiaPluginUnits.Publish(c, pod.Spec.NodeName, unitCount)
+	if c.Options.FeatureVersion.Has(feature.ReplicaDeviceIDs) && holdsReplica(pod) {
+		nvidiaReplicaNodes.Publish(c, pod.Spec.NodeName, struct{}{})
+	}
 	if unitCost, found := nvidiaUnitCosts.Get(c, pod.Spec.NodeName); found {
 		holder := newPodHolder(pod, "nvidia")
 		holder.Charges = newNVIDIACharges(pod.Spec.NodeName, unitCount*unitCost)

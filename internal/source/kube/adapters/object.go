@@ -97,6 +97,9 @@ func trimPod(pod *corev1.Pod) *corev1.Pod {
 	if _, isAnnotated := pod.Annotations[networkStatusAnnotation]; isAnnotated && isNetworkStatusReported(pod) {
 		trimmed.ManagedFields = append(trimmed.ManagedFields, metav1.ManagedFieldsEntry{Subresource: statusSubresource, FieldsV1: metav1.NewFieldsV1("{" + networkStatusField + "{}}")})
 	}
+	if hasKubeletsScheduledCondition(pod) {
+		trimmed.ManagedFields = append(trimmed.ManagedFields, metav1.ManagedFieldsEntry{Subresource: statusSubresource, FieldsV1: metav1.NewFieldsV1("{" + scheduledConditionField + "}," + startTimeField + "}")})
+	}
 	if _, isApplied := pod.Annotations[corev1.LastAppliedConfigAnnotation]; isApplied {
 		trimmed.Annotations = maps.Clone(pod.Annotations)
 		delete(trimmed.Annotations, corev1.LastAppliedConfigAnnotation)

@@ -1,6 +1,7 @@
 package adapters
 
 import (
+	"bytes"
 	"maps"
 	"slices"
 	"strings"
@@ -21,6 +22,12 @@ import (
 const rejectionPrefix = "OutOf"
 
 const resizeSubresource = "resize"
+
+// The keys in managedFields of whoever has added the condition PodScheduled, and of whoever has set status.startTime.
+const (
+	scheduledConditionField = `"k:{\"type\":\"PodScheduled\"}":{".":{}`
+	startTimeField          = `"f:startTime":{}`
+)
 
 // resizableResources are the only requests that come from a pod's status.
 var resizableResources = []corev1.ResourceName{corev1.ResourceCPU, corev1.ResourceMemory}
@@ -45,7 +52,8 @@ func adaptPod(c *Context, pod *corev1.Pod) {
 	requests[corev1.ResourcePods] = *resource.NewQuantity(1, resource.DecimalSI)
 	bind.Requests, bind.Claims, bind.Ingress = convertResources(requests), listClaims(c, pod), getIngress(c, pod)
 	// A snapshot cannot tell which pod exceeded a node, so it blames the kubelet only where no scheduler decided.
-	bind.Admitted = isAdmitted(pod) && (mayBeResized(pod) || BypassedScheduler(pod))
+	bind.Admitted = isAdmitted(pod) && (mayBeResized(pod) || BypassedScheduler(pod)) ||
+		c.Options.FeatureVersion.Has(feature.UnexplainedNodes) && (hasUnexplainedNode(pod) || hasKubeletsScheduledCondition(pod))
 	bind.Ungranted = pod.Generation > 1 && !isWhollyGranted && !isSpecGranted(pod)
 	bind.Unreported = keepsCharges(c) && isResizePending(pod) && omitsGrant(pod)
 	change := bindChange{bind: bind, isAdmitted: isAdmitted(pod), isWaiting: isWaitingForClaims(pod), isRunning: pod.Status.Phase == corev1.PodRunning}
@@ -184,6 +192,15 @@ func hasBinding(pod *corev1.Pod) bool { return hasScheduledCondition(pod) || was
 
 func hasScheduledCondition(pod *corev1.Pod) bool {
 	return slices.ContainsFunc(pod.Status.Conditions, func(condition corev1.PodCondition) bool { return condition.Type == corev1.PodScheduled })
+}
+
+// hasKubeletsScheduledCondition reports whether the manager of the start time of pod has added its condition PodScheduled, which
+// a binding would have done before.
+func hasKubeletsScheduledCondition(pod *corev1.Pod) bool {
+	return slices.ContainsFunc(pod.ManagedFields, func(entry metav1.ManagedFieldsEntry) bool {
+		return entry.Subresource == statusSubresource && entry.FieldsV1 != nil &&
+			bytes.Contains(entry.FieldsV1.GetRawBytes(), []byte(scheduledConditionField)) && bytes.Contains(entry.FieldsV1.GetRawBytes(), []byte(startTimeField))
+	}) && wasCreatedUnbound(pod)
 }
 
 func wasCreatedUnbound(pod *corev1.Pod) bool {

@@ -311,14 +311,15 @@ func TestKueueReclaimsFromTheRequestedCount(t *testing.T) {
 	c.RequirePut(c.newKueueWorkload("fit", "team", 1, 1, 0))
 }
 
-func TestRunningKAIShareIsUncertainWhileTheMemoryLabelIsAbsent(t *testing.T) {
+func TestRunningKAIShareIsOnlyAFindingWhileTheMemoryLabelIsAbsent(t *testing.T) {
 	c, pod := kubetest.NewCluster(t), kubetest.BindPod(kubetest.NewPod("default", "train", "1"), "a")
 	pod.Labels, pod.Annotations = map[string]string{"runai-gpu-group": "group"}, map[string]string{"gpu-memory": "30000"}
 	pod.Status.Phase = corev1.PodRunning
 	c.Store.CommitChange(watch.Modified, kubetest.NewNode("a", "8"))
 	c.Store.CommitChange(watch.Modified, pod)
 	c.Mapper = loadMapper(t, c.Store, stream.History{})
-	alert := c.ApplySnapshot()
-	require.Equal(t, []api.Rule{api.RuleUnknownDevice}, alert.Rules)
-	require.Equal(t, "unordered-withdrawal", alert.Evidence[0].Uncertainty.Reason)
+	require.Empty(t, c.ApplySnapshot().Rules)
+	findings := c.Ledger.Findings()
+	require.Len(t, findings, 1)
+	require.Equal(t, api.RuleUnknownDevice, findings[0].Rule)
 }

@@ -3,6 +3,7 @@ package adapters
 import (
 	"cmp"
 	"math"
+	"slices"
 	"strings"
 
 	corev1 "k8s.io/api/core/v1"
@@ -38,8 +39,10 @@ var (
 
 type volcanoClaimUse struct {
 	pod string
-	// queues is empty for a pod that is leaving.
+	// queues is empty for a pod that is leaving, and for one that isUngrouped.
 	queues []string
+	// isUngrouped reports a pod that names no known group, which its tenant may have removed in a lost window.
+	isUngrouped bool
 }
 
 type volcanoClaim struct {
@@ -124,7 +127,8 @@ func publishVolcanoClaimUses(c *Context, pod *corev1.Pod, groupName string) {
 				use.queues = append(use.queues, queue)
 			}
 		}
-		if len(use.queues) == 0 {
+		use.isUngrouped = len(use.queues) == 0
+		if use.isUngrouped && (pod.Spec.SchedulerName == corev1.DefaultSchedulerName || !c.Options.FeatureVersion.Has(feature.SharedClaimQueues)) {
 			return
 		}
 	}
@@ -145,6 +149,9 @@ func chargeVolcanoClaim(c *Context, key string, uses []volcanoClaimUse) {
 			holder.Pod = cmp.Or(holder.Pod, use.pod)
 		}
 	}
+	if index := slices.IndexFunc(uses, func(use volcanoClaimUse) bool { return use.isUngrouped }); index >= 0 {
+		holder.Pod = cmp.Or(holder.Pod, uses[index].pod)
+	}
 	for _, queue := range sets.List(queues) {
 		if claim.hasUncountedRequest {
 			c.AddExampleGap("queue-exceeded, like Volcano, does not count requests for all devices or with alternatives; queues", queue)
@@ -163,7 +170,8 @@ func chargeVolcanoClaim(c *Context, key string, uses []volcanoClaimUse) {
 	c.Contribute(Contribution{Body: holder, Restate: func(previous Contribution, isOwnCommit bool) action.Body {
 		restated := *holder
 		restated.Existing = !isOwnCommit
-		if former, exists := previous.Body.(*action.PutCharges); exists {
+		// A pod that has only lost its group is still in its queue.
+		if former, exists := previous.Body.(*action.PutCharges); exists && (queues.Len() > 0 || former.Pod != holder.Pod) {
 			restated.FormerRecord = former.Record
 		}
 		return &restated

@@ -47,6 +47,8 @@ type bodyTable struct {
 	isRestating bool
 	// isAdopting reports that the commit gives a namespace without an owner one.
 	isAdopting bool
+	// transfersHolders is feature.SharedClaimQueues.
+	transfersHolders bool
 }
 
 func newBodyTable() bodyTable {
@@ -173,12 +175,16 @@ func (t *bodyTable) recordKey(key keyHash) {
 // they apply, and starts the next commit. committed is the subject that the commit wrote, or nil. principal is the change
 // that best describes what the commit's author did, or nil.
 func (t *bodyTable) collectChanges(committed *subject, definesSubject func(s, other *subject) bool) (changes []action.Body, principal action.Body) {
-	var ownChanges []action.Body
+	var ownChanges, transfers []action.Body
 	for key, previous := range t.before {
 		current := t.getEntry(key)
 		isOwnCommit := committed != nil && definesSubject(committed, cmp.Or(current.subject, previous.subject))
 		change := t.computeChange(previous, current, isOwnCommit)
 		if change == nil {
+			continue
+		}
+		if t.outlivesPod(previous, change) {
+			transfers = append(transfers, change)
 			continue
 		}
 		if several, isSeveral := change.(*action.Transaction); isSeveral {
@@ -191,6 +197,8 @@ func (t *bodyTable) collectChanges(committed *subject, definesSubject func(s, ot
 		}
 	}
 	slices.SortFunc(changes, compareChanges)
+	slices.SortFunc(transfers, compareChanges)
+	changes = slices.Insert(changes, max(0, slices.IndexFunc(changes, func(change action.Body) bool { return change.Kind() == action.KindUnbind })), transfers...)
 	for _, event := range t.events[committed] {
 		if key := hashKey(event.Removed); t.before[key].subject != nil && t.owners[key] == nil && !isTentative(t.before[key].body.decode()) {
 			changes = append(changes, event.Body)
@@ -238,6 +246,17 @@ func (t *bodyTable) computeChange(previous, current bodyEntry, isOwnCommit bool)
 func (t *bodyTable) isKeptByPod(body action.Body) bool {
 	holder, isHolder := body.(*action.PutCharges)
 	return isHolder && adapters.IsTiedToPod(holder) && t.owners[hashKey(action.Key{Kind: action.KindBind, Name: holder.Pod})] != nil
+}
+
+// outlivesPod reports whether change passes a holder from a pod that the commit unbinds to another. It must precede that unbind,
+// which would delete what the ledger keeps for the holder.
+func (t *bodyTable) outlivesPod(previous bodyEntry, change action.Body) bool {
+	holder, isHolder := change.(*action.PutCharges)
+	if !t.transfersHolders || !isHolder || holder.Pod == "" || previous.subject == nil {
+		return false
+	}
+	former, exists := previous.body.decode().(*action.PutCharges)
+	return exists && former.Pod != "" && former.Pod != holder.Pod && t.owners[hashKey(action.Key{Kind: action.KindBind, Name: former.Pod})] == nil
 }
 
 func isTentative(body action.Body) bool {

@@ -58,6 +58,7 @@ func New(options adapters.Options, scope commit.Scope, history stream.History) *
 		kindGroups: map[string]*subjectGroup{}, indexGroups: map[*adapters.IndexID]*subjectGroup{},
 		bodies: newBodyTable(), gaps: gapTable{reasons: map[string]*gapRecord{}},
 	}}
+	m.bodies.transfersHolders = options.FeatureVersion.Has(feature.SharedClaimQueues)
 	for _, adapter := range options.ListAdapters() {
 		for _, handler := range adapter.Handlers {
 			group := m.loadGroup(handler)
