@@ -8,8 +8,9 @@
 
 **Fix.** Such a baseline keeps its value in whole units, as a negative number. A second field would have enlarged every counter.
 
-**Still open** if the baseline was published clamped. The ledger has then never seen its value, and the same input fits a limit that was always the higher one.
+**A baseline that was published clamped** has no known value: a limit that was always 300P, and one of 100P that was raised, give the same actions. A pool believed the new limit, and a named counter reported a certain raise.
+Both now keep the clamp as a lower bound, and use above it is `unchecked` with the reason `clamped-limit`. The converted clamp is recognized by its value, so no format changes.
 
-**Test.** `TestBaselineOutlastsAUnitThatClampsIt`.
+**Tests.** `TestBaselineOutlastsAUnitThatClampsIt` and `TestUseAboveALimitThatWasPublishedClampedIsUnchecked`.
 
 **Cost.** One comparison for each charge of a pool's counter.

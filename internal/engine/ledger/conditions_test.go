@@ -173,7 +173,7 @@ func TestRuleOfALaterFeatureVersionIsOff(t *testing.T) {
 
 func TestEndOfACoverageGapActivatesItsConditions(t *testing.T) {
 	s := newScript(t)
-	s.requireSafe(formatTransaction(`"bind":{"pod":"p1","namespace":"batch","node":"node1","claims":["c1"]}`,
+	s.requireSafe(formatTransaction(`"put_node":{"name":"node1"}`, `"bind":{"pod":"p1","namespace":"batch","node":"node1","claims":["c1"]}`,
 		`"put_coverage":{"gaps":[{"reason":"no DRA API","rules":["unallocated-claim"]}]}`))
 	require.Zero(t, s.output)
 	s.reload(nil)

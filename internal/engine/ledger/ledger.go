@@ -230,6 +230,7 @@ func (l *Ledger) startBatch(work *workspace, purpose batch.Purpose, actions []*a
 func (l *Ledger) finishBatch(output *Output) {
 	l.pipeline.Flush(batch.NoAction)
 	l.tracker.Merge(l.pipeline.work.reporters, l.getHeader(), output)
+	l.pipeline.owners.UpdateExamples()
 	l.pipeline.reclaimRecords()
 	l.pipeline.reclaimNames()
 	l.pipeline.detach()
@@ -270,7 +271,7 @@ func (l *Ledger) Version() int64 { return l.version }
 
 // Coverage returns the coverage gaps that the source has stated, and the ledger's own. The caller must not modify them.
 func (l *Ledger) Coverage() []action.CoverageGap {
-	return append(append(slices.Clip(l.coverage), l.trackers.ListGaps()...), l.ownRules.ListGaps()...)
+	return append(slices.Clip(l.coverage), slices.Concat(l.trackers.ListGaps(), l.pipeline.owners.ListGaps(), l.ownRules.ListGaps())...)
 }
 
 // CountBytes returns the approximate size of the state in memory. It is a function of the contents alone, so it is the

@@ -2,12 +2,9 @@ package ledger
 
 import (
 	"fmt"
-	"math"
 	"testing"
 
 	"github.com/stretchr/testify/require"
-
-	"github.com/to-harbor/plimsoll/internal/config"
 )
 
 // TestOpenBugs has expected failures. Each case reports whether the ledger is right, and fails the test once it is.
@@ -18,10 +15,6 @@ func TestOpenBugs(t *testing.T) {
 				`"put_node":{"name":"m","capacity":{"cpu":9000},"units":{"cpu":"milli"}}`, `"put_quota":{"tenant":"acme","limits":{"cpu":4000},"units":{"cpu":"milli"}}`)
 			return s.applyAction(formatTenantBind("b", "m", 3000, false)).Rules != nil
 		},
-		"a limit is raised while its baseline is clamped": func(s *script) bool {
-			s.requireSafe(formatDeviceInUnit(math.MaxInt64, "milli"), formatShare("a", `"m":1000`), formatDeviceInUnit(3e17, "count"))
-			return s.applyAction(formatShare("b", `"m":200000000000000000`)).Rules != nil
-		},
 		"the history of a volume that is never erased is freed": func(s *script) bool {
 			s.requireSafe(formatSnapshot(formatTenantNamespace("acme")))
 			byteCount := s.CountBytes()
@@ -30,10 +23,6 @@ func TestOpenBugs(t *testing.T) {
 			}
 			s.requireSafe(formatSnapshot(formatTenantNamespace("acme")))
 			return s.CountBytes() < byteCount+1000
-		},
-		"a bind on an unknown node passes its pinned limit": func(s *script) bool {
-			s.Configure(&config.Evaluation{PinnedLimits: []config.PinnedLimit{{Node: "node1", Counter: "cpu"}}}, 0)
-			return s.applyAction(formatBind("p1", "node1", 1)).Rules != nil
 		},
 	} {
 		t.Run(name, func(t *testing.T) {

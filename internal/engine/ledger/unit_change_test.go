@@ -196,3 +196,26 @@ func TestBaselineOutlastsAUnitThatClampsIt(t *testing.T) {
 		s.requireRules(formatShare("c", `"m":1`), expected)
 	}
 }
+
+// A limit of 300P and one of 100P that is then raised to it give the same actions, because thousandths clamp both.
+func TestUseAboveALimitThatWasPublishedClampedIsUnchecked(t *testing.T) {
+	const formatNamed = `"put_counter":{"family":"device","name":"k","limits":{"m":%d},"units":{"m":%q}}`
+	for name, test := range map[string]struct {
+		formatLimit  func(limit int64, unit string) string
+		formatCharge func(holder string, amount int64) string
+	}{
+		"pool":          {formatDeviceInUnit, func(claim string, amount int64) string { return formatShare(claim, fmt.Sprintf(`"m":%d`, amount)) }},
+		"named counter": {func(limit int64, unit string) string { return fmt.Sprintf(formatNamed, limit, unit) }, formatDeviceCharge},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := newScript(t)
+			s.requireChecked(test.formatLimit(math.MaxInt64, "milli"), test.formatCharge("a", 1000), test.formatLimit(3e17, "count"), test.formatCharge("b", 9e15))
+			s.reloadLedger()
+			s.requireUnchecked(test.formatCharge("c", 2e17), api.RuleCapacityInflated, "clamped-limit")
+			s.requireChecked(test.formatLimit(4e17, "count"))
+			s.requireAlertReason(test.formatCharge("d", 1e17), api.RuleCapacityInflated, "")
+
+			newScript(t).requireChecked(test.formatLimit(math.MaxInt64, "milli"), test.formatLimit(3e17, "count"), test.formatCharge("c", 2e17))
+		})
+	}
+}

@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/to-harbor/plimsoll/api"
+	"github.com/to-harbor/plimsoll/internal/base/feature"
 )
 
 func TestFirstPutNodeIsEvaluatedForEarlierBinds(t *testing.T) {
@@ -138,4 +139,32 @@ func TestSnapshotHoldersOnLiveNodeHaveNoPredecessor(t *testing.T) {
 			s.requireRules(test.definition, test.expected...)
 		})
 	}
+}
+
+func TestPodsOnUnknownNodesAreACoverageGap(t *testing.T) {
+	s := newScript(t)
+	requireGap := func(expectedNodes string) {
+		t.Helper()
+		for range 2 {
+			require.Len(t, s.Coverage(), 1)
+			require.Equal(t, "the pods of a node are not checked against it until it is published: "+expectedNodes, s.Coverage()[0].Reason)
+			s.reloadLedger()
+		}
+	}
+	for _, node := range []string{"f", "e", "d", "c", "b", "a"} {
+		s.requireChecked(formatBind(node, node, 1))
+	}
+	requireGap("a, b, c, d, e, and others")
+	s.requireChecked(`"put_node":{"name":"a","capacity":{"cpu":1}}`, `"delete_node":{"name":"a"}`, formatBind("b", "b", 2))
+	requireGap("b, c, d, e, f")
+	s.requireChecked(`"unbind":{"pod":"b"}`, `"unbind":{"pod":"a"}`, formatBind("a", "a", 1))
+	requireGap("a, c, d, e, f")
+	s.requireChecked(formatSnapshot(formatBind("c", "c", 1)))
+	requireGap("c")
+
+	s.Configure(nil, feature.Release030)
+	require.Empty(t, s.Coverage())
+	s.Configure(nil, feature.Release031)
+	s.requireChecked(`"put_node":{"name":"c","capacity":{"cpu":1}}`)
+	require.Empty(t, s.Coverage())
 }

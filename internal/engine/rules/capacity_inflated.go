@@ -34,7 +34,13 @@ var _ = register(Rule{
 var unconfirmedRaise = registerUncertainty("unconfirmed-raise", LeaveUnchecked,
 	"the device really has the limit that came with its new UID or its repriced charges", "the device still has its former limit, and is over-committed")
 
+var clampedLimit = registerUncertainty("clamped-limit", LeaveUnchecked,
+	"the counter has always had this limit, which its former unit could not state", "its limit was raised under live charges")
+
 func findInflationUncertainty(c CounterView) Uncertainty {
+	if c.IsBaselineClamped() {
+		return clampedLimit
+	}
 	if c.IsRaiseUnconfirmed() && !c.IsAboveBaseline() {
 		return unconfirmedRaise
 	}

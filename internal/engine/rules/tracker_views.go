@@ -43,6 +43,9 @@ func (PlainCounter) IsFirstLimit() bool { return false }
 // IsRaiseUnconfirmed implements CounterView.
 func (PlainCounter) IsRaiseUnconfirmed() bool { return false }
 
+// IsBaselineClamped implements CounterView.
+func (PlainCounter) IsBaselineClamped() bool { return false }
+
 // FindRequiredInference implements CounterView.
 func (PlainCounter) FindRequiredInference() RenameInference { return NoRename }
 

@@ -84,6 +84,8 @@ type CounterView interface {
 	IsFirstLimit() bool
 	// IsRaiseUnconfirmed reports whether IsInflated is true only for a raise that came with a new UID or with repriced charges.
 	IsRaiseUnconfirmed() bool
+	// IsBaselineClamped reports whether the baseline that the use exceeds is only the lower bound of a limit that was published clamped.
+	IsBaselineClamped() bool
 	// FindRequiredInference returns the lowest inference whose charges, with those of the lower ones, exceed the limit.
 	FindRequiredInference() RenameInference
 	// IsUnlistedCapacity reports whether the counter is a capacity without a known limit, of a device that lists others.

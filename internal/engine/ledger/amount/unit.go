@@ -2,6 +2,7 @@ package amount
 
 import (
 	"cmp"
+	"math"
 	"slices"
 	"strings"
 
@@ -61,6 +62,11 @@ func (c UnitChange) ConvertAmount(value int64) int64 {
 	}
 	divisor := c.Before / c.After
 	return value/divisor + min(value%divisor, 1)
+}
+
+// IsConvertedClamp reports whether value is what a coarser unit has made of an amount that was clamped to math.MaxInt64.
+func IsConvertedClamp(value int64) bool {
+	return value == math.MaxInt64/1_000+1 || value == math.MaxInt64/1_000_000+1
 }
 
 // ConvertTotal is ConvertAmount for a sum or a limit in force. uint128.Max, which stands for no limit, stays.

@@ -69,7 +69,11 @@ func (u *Updater) convertLimit(converted *counter, unitChange amount.UnitChange)
 func (u *Updater) convertBaseline(converted *counter, unitChange amount.UnitChange) {
 	before := converted.baseline
 	switch {
-	case before == math.MaxInt64: // It was published clamped, so the next limit replaces it.
+	case before == math.MaxInt64 && unitChange.After < unitChange.Before && u.Reporter.Settings.Has(feature.UncertainClampedLimits):
+		// It was published clamped, so this is only a lower bound.
+		converted.baseline = unitChange.ConvertAmount(before)
+		converted.limit = min(converted.limit, converted.baseline)
+	case before == math.MaxInt64: // The next limit replaces it.
 		converted.baseline, converted.hasBaseline = 0, false
 	case before < 0:
 		if restored := (amount.UnitChange{Before: 1, After: unitChange.After}).ConvertAmount(-before); restored < math.MaxInt64 {

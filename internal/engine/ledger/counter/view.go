@@ -8,6 +8,7 @@ import (
 	"github.com/to-harbor/plimsoll/api"
 	"github.com/to-harbor/plimsoll/internal/base/feature"
 	"github.com/to-harbor/plimsoll/internal/base/invariants"
+	"github.com/to-harbor/plimsoll/internal/engine/ledger/amount"
 	"github.com/to-harbor/plimsoll/internal/engine/ledger/batch"
 	"github.com/to-harbor/plimsoll/internal/engine/ledger/report"
 	"github.com/to-harbor/plimsoll/internal/engine/ledger/uint128"
@@ -132,6 +133,14 @@ func (v *view) IsAboveBaseline() bool {
 func (v *view) IsInflated() bool {
 	raise := v.counter.raise.Get()
 	return raise != nil && v.counter.limit > raise.Before && v.counter.used.Exceeds(uint128.New(raise.Before))
+}
+
+func (v *view) IsBaselineClamped() bool {
+	compared := v.counter.baseline
+	if raise := v.counter.raise.Get(); raise != nil && !v.IsAboveBaseline() {
+		compared = raise.Before
+	}
+	return amount.IsConvertedClamp(compared) && v.context.Settings.Has(feature.UncertainClampedLimits)
 }
 
 func (v *view) IsAdmitted() bool {

@@ -206,6 +206,14 @@ func (v *accountView) IsAboveBaseline() bool {
 	return v.baselineBefore > 0 && v.used.Exceeds(uint128.New(v.baselineBefore)) && (v.IsRaised() || v.limit != v.limitBefore)
 }
 
+func (v *accountView) IsBaselineClamped() bool {
+	compared := v.baselineBefore
+	if !v.IsAboveBaseline() {
+		compared = v.getDescribedRaise().Before
+	}
+	return amount.IsConvertedClamp(compared) && v.set.context.Settings.Has(feature.UncertainClampedLimits)
+}
+
 func (v *accountView) IsInflated() bool { return v.exceedsRaise() || v.exceedsUnconfirmedRaise() }
 
 func (v *accountView) exceedsRaise() bool {

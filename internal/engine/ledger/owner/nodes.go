@@ -32,6 +32,9 @@ func (w *Worker) addPod(ref batch.RecordRef, flags batch.Flags) {
 	if !target.isKnown || len(w.removedUncheckedNames) > 0 {
 		w.markUncheckedRequests(ref.Handle, flags, target.isKnown)
 	}
+	if !target.isKnown && target.pods.Len() == 1 {
+		w.updateUnknownNode(index)
+	}
 	if flags.Has(batch.Admitted) {
 		store.Put(&w.nodeChanges, index, nodeChange{isAdmitted: true, isReplaced: w.nodeChanges[index].isReplaced})
 	}
@@ -58,6 +61,9 @@ func (w *Worker) removePod(ref batch.RecordRef) {
 	target.pods.Remove(w.context.Heap, slot)
 	if target.pods.Len() == 0 {
 		w.emptiedNodes = append(w.emptiedNodes, index)
+		if !target.isKnown {
+			w.updateUnknownNode(index)
+		}
 	}
 }
 
@@ -131,6 +137,7 @@ func (w *Worker) putNode(index uint32, body *action.PutNode) {
 	w.counterUpdater.PublishLimits(scope, &target.counters, body.Capacity)
 	w.setDedication(scope, &target.tenant, body.Tenant)
 	if hadUnpublishedLimits {
+		w.updateUnknownNode(index)
 		w.recheckRequests(index, unpublishedNames)
 	}
 }

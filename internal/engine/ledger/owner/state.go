@@ -45,6 +45,7 @@ type shard struct {
 	uncheckedPods map[store.Handle]nameList
 	// deviceTenants caches indexDeviceTenants. No result depends on whether it has a device.
 	deviceTenants map[member]tenantCounts
+	unknownNodes  unknownNodes
 	_             cpu.CacheLinePad
 }
 
