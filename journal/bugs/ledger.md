@@ -545,7 +545,7 @@ Remembering that the new counter was unused at the first step would only narrow 
 A cell that replays a log of an earlier commit with this fix keeps its stored verdicts. It disputes those that now differ, so their windows read `unchecked` and page. Logs of release 0.1.0 replay as before.
 
 **Remaining.** A quota or a parent counter sums amounts in two units until all its nodes or children have changed, so a source should change them in one transaction or snapshot.
-`TestOpenBugs` has the expected failure. No fix was tried for quotas: it needs a unit on each charge, and a `put_quota` need not state one.
+Such a sum [no longer gives a wrong verdict](quota-sums-two-units.md).
 
 **Regressions,** found by an independent tester (a model). A pod or holder that a transaction restated in the new unit before the definition was converted again. What the same action has changed is no longer converted, so it must be in the new unit. `TestChargesOutsidePoolsFollowChangedUnit` shows it; its earlier case in the former unit was changed. A quota also compared its use across the two units, and now leaves the conversion out: `TestQuotaComparesUseInOneUnit`.
 

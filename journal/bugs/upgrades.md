@@ -230,7 +230,7 @@ The logs cannot decide either, since a node truncates them. So the product state
 | A claim was released in use, under an exception. | The first snapshot had a pod whose claim was never allocated. | It pages once, as before. The page now has both explanations (`TestPageForAClaimWhoseReleaseIsExceptedStatesBothHistories`). |
 
 The first pair stays a known issue: its alert is a warning, so an over-commit that may be active has no critical page.
-The baselines and the tenants of that release stay known issues too. Their ambiguous input reads `safe`, so an honest answer needs a stored mark on each counter and pod from before the upgrade.
+The baselines and the tenants of that release stay known issues too. Their ambiguous input reads `safe`, and [no exact fix exists](ledgers-of-release-0.1.0.md).
 
 ## A window did not name a rule that was off only under release 0.2.0
 

@@ -93,3 +93,39 @@ func TestOpenBugOvercommitOfTheFirstReleaseIsOnlyAWarning(t *testing.T) {
 	s.requireRules(node, api.RuleCapacityShrunk)
 	t.Skip("expected failure: once the over-commit pages as critical, remove its known issue")
 }
+
+// Raising the limit again is capacity-inflated only after the first history.
+func TestIdleAndChargedFallOfALimitLeaveEqualBaselinesInTheFirstRelease(t *testing.T) {
+	formatPool := func(limit int64) string { return formatPartitionedPool("memory", limit, 40, 40, 40) }
+	const noChange = `"release":{"claim":"x"}`
+	idleFall := []string{formatPool(160), formatPool(80), formatClaim("a", "d0"), formatClaim("b", "d1"), noChange}
+	chargedFall := []string{formatPool(160), noChange, formatClaim("a", "d0"), formatClaim("b", "d1"), formatPool(80)}
+	_, storedAfterIdleFall := upgradeAfter(t, idleFall...)
+	_, storedAfterChargedFall := upgradeAfter(t, chargedFall...)
+	require.Equal(t, storedAfterIdleFall, storedAfterChargedFall)
+
+	s := newScript(t)
+	s.requireSafe(append(idleFall, formatPool(160))...)
+	s.requireRules(formatClaim("c", "d2"), api.RuleCapacityInflated)
+	newScript(t).requireChecked(append(chargedFall, formatPool(160), formatClaim("c", "d2"))...)
+}
+
+// The new tenant's first pod is network-unprotected only after the first history.
+func TestNamespaceThatChangedItsTenantLeavesEqualStateInTheFirstRelease(t *testing.T) {
+	formatOwner := func(tenant string) string { return `"put_namespace":{"name":"acme","tenant":"` + tenant + `"}` }
+	pod := formatTenantBind("p", "n", 1, false)
+	listActions := func(firstTenant string) []string {
+		return []string{formatOwner(firstTenant), pod, `"unbind":{"pod":"p"}`, formatOwner("globex")}
+	}
+	_, storedAfterChange := upgradeAfter(t, listActions("acme")...)
+	_, storedWithoutChange := upgradeAfter(t, listActions("globex")...)
+	require.Equal(t, storedAfterChange, storedWithoutChange)
+}
+
+// A pod from before an adoption belongs to the new tenant. One from a system namespace stays the platform's.
+func TestAdoptedAndSystemPodLeaveEqualStateInTheFirstRelease(t *testing.T) {
+	pod, owned := formatClosedPod("p", "acme"), formatTenantNamespace("acme")
+	_, storedAfterAdoption := upgradeAfter(t, `"put_namespace":{"name":"acme"}`, pod, owned)
+	_, storedAfterTakeover := upgradeAfter(t, `"put_namespace":{"name":"acme","system":true}`, pod, owned)
+	require.Equal(t, storedAfterAdoption, storedAfterTakeover)
+}

@@ -10,11 +10,6 @@ import (
 // TestOpenBugs has expected failures. Each case reports whether the ledger is right, and fails the test once it is.
 func TestOpenBugs(t *testing.T) {
 	for name, isRight := range map[string]func(*script) bool{
-		"a quota sums two units while only some nodes have changed theirs": func(s *script) bool {
-			s.requireSafe(formatTenantNamespace("acme"), formatNodeInUnit(9, "count"), formatTenantBind("a", "n", 3, false),
-				`"put_node":{"name":"m","capacity":{"cpu":9000},"units":{"cpu":"milli"}}`, `"put_quota":{"tenant":"acme","limits":{"cpu":4000},"units":{"cpu":"milli"}}`)
-			return s.applyAction(formatTenantBind("b", "m", 3000, false)).Rules != nil
-		},
 		"the history of a volume that is never erased is freed": func(s *script) bool {
 			s.requireSafe(formatSnapshot(formatTenantNamespace("acme")))
 			byteCount := s.CountBytes()

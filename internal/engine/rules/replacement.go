@@ -23,7 +23,7 @@ var (
 func findOvercommitUncertainty(c CounterView) Uncertainty {
 	switch isFound := c.IsReplaced() && !c.IsRaised(); {
 	case findHolderUncertainty(c) != 0:
-		return unconfirmedHolders
+		return findHolderUncertainty(c)
 	case isFound && c.HasZeroLimit():
 		return awaitedLimit
 	case isFound:

@@ -46,6 +46,9 @@ func (PlainCounter) IsRaiseUnconfirmed() bool { return false }
 // IsBaselineClamped implements CounterView.
 func (PlainCounter) IsBaselineClamped() bool { return false }
 
+// IsUnitAmbiguous implements CounterView.
+func (PlainCounter) IsUnitAmbiguous() bool { return false }
+
 // FindRequiredInference implements CounterView.
 func (PlainCounter) FindRequiredInference() RenameInference { return NoRename }
 

@@ -86,6 +86,8 @@ type CounterView interface {
 	IsRaiseUnconfirmed() bool
 	// IsBaselineClamped reports whether the baseline that the use exceeds is only the lower bound of a limit that was published clamped.
 	IsBaselineClamped() bool
+	// IsUnitAmbiguous reports whether the use has terms in several stated units, and converting them can change IsOverLimit.
+	IsUnitAmbiguous() bool
 	// FindRequiredInference returns the lowest inference whose charges, with those of the lower ones, exceed the limit.
 	FindRequiredInference() RenameInference
 	// IsUnlistedCapacity reports whether the counter is a capacity without a known limit, of a device that lists others.

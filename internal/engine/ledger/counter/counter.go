@@ -56,6 +56,8 @@ type Source interface {
 	GetTable(Scope) *Table
 	GetSubject(Scope) api.Subject
 	GetUnit(scope Scope, name string) string
+	// SumByUnit returns the charges of a quota by the units of their nodes. It may be zero if all those are the quota's.
+	SumByUnit(scope Scope, name string) amount.UnitSums
 	// GetLimit returns the limit in force of a counter with a published limit.
 	GetLimit(scope Scope, name string, published int64, isListed bool) uint128.Value
 	// IterateHolders iterates over everything that charges the counters of a scope, with all its amounts.

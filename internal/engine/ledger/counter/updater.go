@@ -28,6 +28,8 @@ type Updater struct {
 	Source   Source
 	// Flags are those of the current message.
 	Flags batch.Flags
+	// ChecksUnits turns the shortcuts off too, because a quota within its bounds can exceed them in another unit.
+	ChecksUnits bool
 	// Replaced has the amounts that the holder of the next AddCharges had on the same counters, or is empty.
 	Replaced amount.Packed
 	// ByteDelta is the change of the counters' size, which the worker collects.
@@ -132,7 +134,7 @@ func (u *Updater) AddCharges(scope Scope, table *Table, guess uint32, amounts am
 			charged.updateBaseline(u.Reporter.Context) // feature version 1 has left it there
 		}
 		used := charged.used.Add(uint128.New(value))
-		if u.Flags.Has(batch.Compound) || !charged.isWithinBounds(scope, used) {
+		if u.Flags.Has(batch.Compound) || u.ChecksUnits || !charged.isWithinBounds(scope, used) {
 			var chargeBefore int64
 			chargeBefore, u.Replaced = u.Replaced.CutThrough(name)
 			current := u.touchCounter(scope, index, charged)
@@ -344,11 +346,14 @@ func (u *Updater) evaluateCounter(current *change, table *Table) {
 	if changed.cachedLimit == 0 && !changed.used.IsZero() {
 		getLimit(u.Source, current.scope, table, current.index)
 	}
-	if changed.mask == 0 && changed.isWithinBounds(current.scope, changed.used) {
+	if changed.mask == 0 && changed.isWithinBounds(current.scope, changed.used) && !u.ChecksUnits {
 		return
 	}
 	u.view = view{context: u.Reporter.Context, source: u.Source, table: table, counter: changed, change: current}
 	report.Evaluate[rules.CounterView](u.Reporter, checks, &u.view, &changed.mask)
+	if u.ChecksUnits && rules.MayExceedInOtherUnit(&u.view) {
+		u.Reporter.MarkUnchecked(rules.Find(api.RuleQuotaExceeded), &u.view)
+	}
 	u.view = view{}
 }
 

@@ -143,6 +143,14 @@ func (v *view) IsBaselineClamped() bool {
 	return amount.IsConvertedClamp(compared) && v.context.Settings.Has(feature.UncertainClampedLimits)
 }
 
+func (v *view) IsUnitAmbiguous() bool {
+	if v.change.scope.Kind != rules.QuotaCounter || !v.counter.isListed || !v.context.Settings.Has(feature.MixedUnits) {
+		return false
+	}
+	sums := v.source.SumByUnit(v.change.scope, v.getName())
+	return sums.IsAmbiguous(v.counter.used, v.getLimit(), v.getUnit())
+}
+
 func (v *view) IsAdmitted() bool {
 	isAdmitted, _ := v.source.GetNodeChange(v.change.scope)
 	return isAdmitted

@@ -10,6 +10,7 @@ import (
 
 	"github.com/to-harbor/plimsoll/action"
 	"github.com/to-harbor/plimsoll/api"
+	"github.com/to-harbor/plimsoll/internal/engine/ledger/amount"
 	"github.com/to-harbor/plimsoll/internal/engine/ledger/batch"
 	"github.com/to-harbor/plimsoll/internal/engine/ledger/records"
 	"github.com/to-harbor/plimsoll/internal/engine/ledger/uint128"
@@ -58,6 +59,7 @@ type Set struct {
 	// These are caches, which CountBytes leaves out.
 	tenantIndexes map[handle]tenantIndex
 	chargeOffsets chargeOffsets
+	unitDetectors map[action.Family]*amount.MixDetector
 
 	// These belong to the current action.
 	holderChanges  records.Changes[string, holderChange]

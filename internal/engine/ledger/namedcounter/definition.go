@@ -116,6 +116,7 @@ func (s *Set) PutCounter(body *action.PutCounter, stamp batch.Stamp) {
 func (s *Set) putDefinition(body *action.PutCounter, isDeleted bool) {
 	record, isChanged := s.definitions.Put(s.encodeCounterKey(body.Family, body.Name), s.encodeDefinition(body, isDeleted))
 	if isChanged {
+		s.observeUnits(body)
 		target := s.ensureCounter(body.Family, body.Name)
 		s.applyDefinition(target, record, body)
 		s.counters.Get(target).isDeleted = isDeleted

@@ -43,6 +43,9 @@ func (s *Set) FinishAction(reporter *report.Reporter) {
 		if touched.conditions != 0 || s.getUnconfirmedRaise(change.account).Before > 0 || touched.used.Exceeds(s.getLimit(touched)) || s.getBaseline(change.account).value > 0 {
 			report.Evaluate(reporter, accountChecks, s.viewAccount(change), &touched.conditions)
 		}
+		if change.raisedBy != 0 && s.mayMixUnits(touched.counter) && rules.MayExceedInOtherUnit(s.viewAccount(change)) {
+			reporter.MarkUnchecked(rules.Find(familyRules[s.counters.Get(touched.counter).getFamily()]), s.viewAccount(change))
+		}
 	}
 	s.holderChanges.Reset()
 	for _, change := range s.counterChanges {

@@ -12,6 +12,9 @@ import (
 	"github.com/to-harbor/plimsoll/internal/engine/ledger/store"
 )
 
+// SumByUnit implements counter.Source. The charges of a node or a pool are in its own units.
+func (*counters) SumByUnit(counter.Scope, string) amount.UnitSums { return amount.UnitSums{} }
+
 // findUnitChanges returns, by counter name, the changes of unit in body that change the meaning of an amount.
 //
 // A source can also start to state a unit, or correct one, only for display. So a limit that keeps its value rules a

@@ -36,6 +36,7 @@ type Directory struct {
 	// nodes and pools hold names, and a node also its hashUnits. The counter owners have the rows, at the same indexes.
 	nodes store.Table[uint64]
 	pools store.Table[struct{}]
+	units statedUnits
 }
 
 // tenant is a tenant that owns a namespace, or has a live object, a quota or a foreign write of its quota.

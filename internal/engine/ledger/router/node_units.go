@@ -34,6 +34,7 @@ func (r *Router) putNode(body *action.PutNode) {
 		hash = hashUnits(r.shards.MergeNodeUnits(index, body))
 	}
 	*r.directory.nodes.Get(index) = hash
+	r.setNodeUnits(index, body.Capacity, body.Units)
 	r.sendInventory(batch.PutNode, index, body)
 	for _, pod := range pods {
 		r.convertPod(pod, changes)

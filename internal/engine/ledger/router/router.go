@@ -329,7 +329,9 @@ func (r *Router) routeChange(hints *lookup) {
 		r.countDedication(body.Tenant)
 		r.putNode(body)
 	case *action.DeleteNode:
-		r.sendInventory(batch.DeleteNode, r.ensureNode(body.Name), nil)
+		index := r.ensureNode(body.Name)
+		r.setNodeUnits(index, nil, nil)
+		r.sendInventory(batch.DeleteNode, index, nil)
 	case *action.Reject:
 		r.sendInventory(batch.Reject, r.ensureNode(body.Node), body)
 	case *action.PutPool:
@@ -373,6 +375,7 @@ func (r *Router) sendOperation(message batch.Operation) {
 }
 
 func (r *Router) putQuota(body *action.PutQuota) {
+	r.observeUnits(body.Units)
 	index := r.ensureTenant(body.Tenant)
 	target := r.directory.tenants.Get(index)
 	target.hasQuota = len(body.Limits) > 0

@@ -50,6 +50,8 @@ type shard struct {
 	entries store.Arena[entryRecord]
 	// claimMasks holds the claims that are in a condition.
 	claimMasks map[store.Handle]rules.Mask
+	// unitCaches is keyed by tenant. It is not stored, and CountBytes leaves it out.
+	unitCaches map[uint32]unitCache
 	_          cpu.CacheLinePad
 }
 
@@ -77,6 +79,7 @@ func (s *State) Grow(tenantCount int) {
 func (s *State) ForgetTenant(index uint32) {
 	s.tenants[index].counters.Free(s.context.Heap)
 	s.tenants[index].pods.Free(s.context.Heap)
+	delete(*s.getUnitCaches(index), index)
 }
 
 // Reclaim frees the removed records. No worker of this stage or the next may run.

@@ -54,7 +54,7 @@ func (w *Worker) Detach() (byteDelta int64) {
 	invariants.Assert(!w.counterUpdater.HasChanges(), "a tenant ledger ends a batch inside an action")
 	byteDelta = w.counterUpdater.ByteDelta
 	w.counterUpdater.ByteDelta = 0
-	w.counterUpdater.Source = nil
+	w.counterUpdater.Source, w.counterUpdater.ChecksUnits = nil, false
 	w.Reporter.Context = nil
 	w.state = nil
 	w.directory = nil
@@ -70,6 +70,7 @@ func (w *Worker) selectTenant(index uint32) {
 
 // ApplyOperations applies the worker's share of a segment.
 func (w *Worker) ApplyOperations(operations []batch.Operation, segment *batch.Segment) {
+	w.counterUpdater.ChecksUnits = w.directory.MayMixUnits()
 	for index := range operations {
 		if index%batch.WindowSize == 0 {
 			w.prefetchOperations(operations[index:min(len(operations), index+batch.WindowSize)])
@@ -194,6 +195,7 @@ func (w *Worker) addPod(handle store.Handle) router.PodRecord {
 		added := counter.NewHolder(pod.GetOrigin(), target.pods.Add(w.Reporter.Heap, handle))
 		*pod.GetTenantSlot() = added.Slot
 		w.counterUpdater.AddCharges(getQuotaScope(index), &target.counters, 0, pod.GetRequests(), added)
+		w.state.updateUnitCache(index, pod, true)
 	}
 	return pod
 }
@@ -205,6 +207,7 @@ func (w *Worker) removePod(source *batch.Operation, handle store.Handle) {
 		target := &w.state.tenants[index]
 		removed := counter.NewHolder(pod.GetOrigin(), *pod.GetTenantSlot())
 		w.counterUpdater.RemoveCharges(getQuotaScope(index), &target.counters, 0, pod.GetRequests(), removed)
+		w.state.updateUnitCache(index, pod, false)
 		target.pods.Remove(w.Reporter.Heap, removed.Slot)
 	}
 	w.sendPod(source, batch.Unbind, 0, handle, pod)
