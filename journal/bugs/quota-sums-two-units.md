@@ -17,3 +17,4 @@ The tenant ledgers read the nodes' units from the router. They do so only after 
 **Tests.** `TestSumOfTwoUnitsIsUncheckedIfTheyDecideTheVerdict`, and the property test `TestUnitsThatChangeOneAtATimeGiveNoWrongVerdict`.
 
 **Cost.** No format changes. With one unit, a flag is tested for each charge. With several, each change of a node's units waits for the shards, and a charge on a parent counter visits its descendants.
+`BenchmarkHotCluster` with one shard took 1,156 to 1,325 ns of CPU for each action before, and 1,298 to 1,404 after, in three runs each on an overloaded machine. A profile had no sample of 810 in the new functions.
