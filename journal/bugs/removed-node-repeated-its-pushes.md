@@ -11,6 +11,6 @@
 **Fix.** The node that serves the removal first assigns each endpoint of the leaving node to another, and waits until the leaving node has no claim. A request starts only after its claim is applied, and not after the assignment is, so no request is unseen.
 It does not wait for a node that is down, and at most for the request timeout and a second.
 
-**Tests.** `TestRemovalOfTheLeaderRepeatsNoPush`, `TestRemovalOfAStoppedNodeDoesNotWaitForItsClaims`, and `TestRemovalOfTheLeaderWaitsForItsPush` on processes.
+**Tests.** `TestRemovalOfTheLeaderRepeatsNoPush`, `TestRemovalOfAStoppedNodeDoesNotWaitForItsClaims`, `TestRemovalOfAMemberWaitsForItsNotifications`. A test on five processes passed 15 of 15 runs. It was not kept, because a node that stalls for a second counts as down, and would fail it.
 
 **Cost.** Removing a node that delivers takes 50 ms more for each URL, and up to 16 s with a receiver that hangs. Pages do not wait.
