@@ -37,3 +37,4 @@ For a webhook this stays open. A later `opened_before` would close an incident w
 
 **The repeated `webhook-id` of an empty single cell.** Naming the instance in every key would end it, but receivers compare the documented `INCIDENT:opened`. Choosing the key by the action's age would change it for every recording that is sent to a new cell.
 A page is lost only when a breach joins an incident that the predecessor may have resolved. So the first key stays, and only such an incident is sent once more. In a cell without a predecessor, that repeats the opening of a breach which is old or has no time, and recurs.
+That also missed brief recurrences, so feature version 4 [chooses the key by the action's age](bugs/brief-recurrence-in-an-empty-cell-had-no-page.md) after all.

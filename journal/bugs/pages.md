@@ -603,12 +603,11 @@ Both have sent the same actions when that verdict is fixed, so no verdict is rig
 - **Fix.** A webhook's opening of a group takes its body when it is sent. Only two nodes, or the network, can still reorder the tenants.
 - **Cost.** One more description of the group for each such request.
 
-## A first cell pages a recurring breach twice (open)
+## A first cell paged a recurring breach twice
 
 - **Found by** an independent tester (a model), in a recorded history of two cells: 1 of 1,655 pages had a second `webhook-id` with `:restored-TIME`, and nothing had been restored. One node without any fault shows it too.
 - **Cause.** `mayBeResent` takes an action without a time, in the first ten minutes of its cluster, for one that an unknown predecessor may have had. A recurrence in its incident is then [sent once more](../pages-across-a-replacement.md).
-- **Why it stays.** A first single cell and an empty replacement have the same input, and the replacement would lose a page without the repetition. A cell of a fleet does know whether it replaces another, but the incidents' state does not record that the cell is in a fleet.
-- **Test.** `TestOpenBugNewCellRepeatsThePageOfARecurrenceWithoutTime`.
+- **Fix.** Such an incident has [a key of its own](brief-recurrence-in-an-empty-cell-had-no-page.md) from its opening on.
 
 ## A `cluster-unchecked` page stayed open after a failover
 

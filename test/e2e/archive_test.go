@@ -246,11 +246,11 @@ func TestSenderResendsWhatTheArchiveLacksAndNothingPagesTwice(t *testing.T) {
 	// This breach has paged, resolved, and been archived with both deliveries.
 	waitUntilArchived(t, source)
 	c.send("archived", formatNode("node"), formatCPUBind("pod", "node", 11))
-	c.waitForKey("archived", "archived:2:node-overcommit:opened")
+	c.waitForKey("archived", `archived:2:node-overcommit:at-\d+:opened`)
 	c.send("archived", `"unbind":{"pod":"pod"}`)
-	c.waitForKey("archived", "archived:2:node-overcommit:resolved")
+	c.waitForKey("archived", `archived:2:node-overcommit:at-\d+:resolved`)
 	sendActions(formatBreach(1))
-	c.waitForKey("archived", "eu-1:2:node-overcommit:opened")
+	c.waitForKey("archived", `eu-1:2:node-overcommit:at-\d+:opened`)
 	waitUntilArchived(t, source)
 
 	require.NoError(t, os.Rename(directory, directory+"-unreachable"))

@@ -149,7 +149,7 @@ func formatBind(pod, node string) string {
 func TestForcedRecoveryAnnouncesAnOpenIncidentAgain(t *testing.T) {
 	t.Parallel()
 	cell := startPagedCell(t)
-	cell.sendUntilReceived("eu-1:2:node-overcommit:opened", `"put_node":{"name":"a"}`, formatBind("p1", "a"))
+	cell.sendUntilReceived(`eu-1:2:node-overcommit:at-\d+:opened`, `"put_node":{"name":"a"}`, formatBind("p1", "a"))
 	rebooted := cell.Nodes[0]
 	cell.Nodes[2].Kill()
 	rebooted.Kill()
@@ -172,12 +172,12 @@ func TestRestoredCellPagesAgainAndResolvesWhatOpenedAfterTheBackup(t *testing.T)
 	t.Parallel()
 	cell := startPagedCell(t)
 	original, options := cell.Cell, cell.options
-	cell.sendUntilReceived("eu-1:4:node-overcommit:opened", `"put_node":{"name":"a"}`, `"put_node":{"name":"b"}`, formatBind("p1", "a"), formatBind("p2", "b"))
-	cell.sendUntilReceived("eu-1:3:node-overcommit:resolved", `"unbind":{"pod":"p1"}`)
+	cell.sendUntilReceived(`eu-1:4:node-overcommit:at-\d+:opened`, `"put_node":{"name":"a"}`, `"put_node":{"name":"b"}`, formatBind("p1", "a"), formatBind("p2", "b"))
+	cell.sendUntilReceived(`eu-1:3:node-overcommit:at-\d+:resolved`, `"unbind":{"pod":"p1"}`)
 	backupPath := filepath.Join(t.TempDir(), "cell.tar")
 	runOnCell(t, original, 0, "backup", backupPath)
-	cell.sendUntilReceived("eu-1:4:node-overcommit:resolved", `"unbind":{"pod":"p2"}`)
-	cell.sendUntilReceived("eu-1:7:node-overcommit:opened", formatBind("p3", "a"))
+	cell.sendUntilReceived(`eu-1:4:node-overcommit:at-\d+:resolved`, `"unbind":{"pod":"p2"}`)
+	cell.sendUntilReceived(`eu-1:7:node-overcommit:at-\d+:opened`, formatBind("p3", "a"))
 	original.Kill()
 
 	restored, err := localcell.New(options)

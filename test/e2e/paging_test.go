@@ -96,7 +96,8 @@ func formatSnapshot(bodies ...string) string {
 func TestSecondBreachOfOneSchedulerPages(t *testing.T) {
 	c := startSingleNode(t, "")
 	c.send("eu-1", formatNode("a"), formatNode("b"), formatCPUBind("p1", "a", 11), formatCPUBind("p2", "b", 11), formatCPUBind("p3", "b", 1))
-	require.ElementsMatch(t, []string{"/pager eu-1:3:node-overcommit:opened", "/pager eu-1:4:node-overcommit:opened"}, c.listOtherKeys())
+	keys := slices.Sorted(slices.Values(c.listOtherKeys()))
+	require.Regexp(t, `^/pager eu-1:3:node-overcommit:at-\d+:opened /pager eu-1:4:node-overcommit:at-\d+:opened$`, strings.Join(keys, " "))
 }
 
 func TestNewEpochKeepsItsIncidentAndPagesForANewConflict(t *testing.T) {
@@ -123,7 +124,7 @@ func TestFindingsOfAClusterIncludeItsNewEpoch(t *testing.T) {
 func TestOvercommitmentInTheFirstSnapshotPages(t *testing.T) {
 	c := startSingleNode(t, "")
 	c.send("eu-1", formatSnapshot(formatNode("a"), formatCPUBind("p1", "a", 15)))
-	require.Equal(t, []string{"/pager eu-1:1:existing-conditions:opened"}, c.listOtherKeys())
+	require.Regexp(t, `^/pager eu-1:1:existing-conditions:at-\d+:opened$`, strings.Join(c.listOtherKeys(), " "))
 }
 
 func TestViolationPagesWhenItsExceptionExpires(t *testing.T) {

@@ -168,7 +168,7 @@ func (s *State) joinIncident(tracked *Cluster, open, added *Record) {
 	countBefore, tenantsBefore := len(open.members.slots), open.Tenants
 	isRecurrence := open.recordRecurrence(s.Time)
 	tracked.mergeRecord(open, added, s.names)
-	if isRecurrence && s.isNewToPredecessor(added) && !open.Muted && !s.isMuted(added, s.Time) {
+	if isRecurrence && s.repeatsAtOnce(added) && !open.Muted && !s.isMuted(added, s.Time) {
 		s.repeatOpening(open)
 	}
 	if open.Group != "" && len(open.Tenants) > len(tenantsBefore) {
@@ -269,6 +269,7 @@ func (s *State) openIncident(tracked *Cluster, opened *Record) {
 		opened.TenantLabel = strings.Join(opened.Tenants, ",")
 	}
 	opened.OmitsEpochLabel = s.hasFeature(feature.ClusterLabelWithoutEpoch) && opened.Cluster != opened.getClusterName()
+	s.assignTimedKey(opened)
 	s.renewKey(opened)
 	s.insertIncident(tracked, opened)
 }

@@ -70,6 +70,8 @@ func (r *Record) newEvent(position uint64, cursor *Cursor) Event {
 	}
 	if !r.AnnouncedAt.IsZero() {
 		event.Key += fmt.Sprintf(":restored-%d", r.AnnouncedAt.Unix())
+	} else if r.HasTimedKey {
+		event.Key += fmt.Sprintf(":at-%d", r.OpenedAt.Unix())
 	}
 	// The resolution of a group names every tenant, since an earlier filter may have selected other clusters.
 	if position == r.OpenedEvent && r.Membership != nil {

@@ -60,6 +60,8 @@ type Record struct {
 	// joined it while none of its conditions stood.
 	MayBeResent bool      `json:"may_be_resent,omitempty"`
 	RecurredAt  time.Time `json:"recurred_at,omitzero"`
+	// HasTimedKey replaces MayBeResent at the opening. The keys of its events then have OpenedAt, unless they have AnnouncedAt.
+	HasTimedKey bool `json:"has_timed_key,omitempty"`
 	// PagedAt is when it paged by itself, if it could have joined a group instead.
 	PagedAt time.Time `json:"paged_at,omitzero"`
 	// Membership is set in a group.

@@ -8,14 +8,16 @@ import (
 	"github.com/to-harbor/plimsoll/internal/base/feature"
 )
 
-// A cell that starts empty outside a fleet cannot know that it has a predecessor, so its events have the plain keys that
-// the predecessor used. A webhook discards the opening of a resent breach that it has seen resolved. That loses a page only if
-// a further breach then joins the incident, which is therefore sent once more, under a key that names this cell's time.
+// A cell that starts empty outside a fleet cannot know that it has a predecessor, and a webhook discards an opening whose key
+// the predecessor has used. So the keys of an incident whose action may be a resent one name the time of its opening.
+//
+// An incident that opened before feature.TimedKeys has plain keys. That loses a page only if a further breach joins it, so
+// it is then sent once more, under a key that names this cell's time.
 
 const (
 	// minResendAge is the least time between an action whose incident a predecessor has resolved, and the attachment here.
 	minResendAge = time.Minute
-	// resendPeriod is how long after an attachment an action that states no time may be a resent one.
+	// resendPeriod is how long after an attachment an action that states no time counts as resent, before feature.TimedKeys.
 	resendPeriod = 10 * time.Minute
 )
 
@@ -30,9 +32,16 @@ func (s *State) mayBeResent(alert *api.Alert) bool {
 		attachedAt = cmp.Or(attachedAt, s.Time)
 	}
 	if alert.Time.IsZero() {
-		return s.Time.Sub(attachedAt) < resendPeriod
+		return s.hasFeature(feature.TimedKeys) || s.Time.Sub(attachedAt) < resendPeriod
 	}
 	return attachedAt.Sub(alert.Time) >= minResendAge
+}
+
+// assignTimedKey precedes the first event of opened.
+func (s *State) assignTimedKey(opened *Record) {
+	if opened.MayBeResent && s.hasFeature(feature.TimedKeys) {
+		opened.MayBeResent, opened.HasTimedKey = false, true
+	}
 }
 
 // recordRecurrence precedes the addition of a breach to the open record r. A webhook gets no event of the member of a group.
@@ -45,9 +54,9 @@ func (r *Record) recordRecurrence(now time.Time) bool {
 	return isRecurrence
 }
 
-// isNewToPredecessor reports whether no predecessor can have paged for the alert of added, so that its page need not wait.
-func (s *State) isNewToPredecessor(added *Record) bool {
-	return s.hasFeature(feature.ImmediateRecurrencePages) && added.FirstAlertID != "" && !added.MayBeResent
+// repeatsAtOnce reports whether the page for the recurrence added precedes restoreGracePeriod, which a brief one would not outlast.
+func (s *State) repeatsAtOnce(added *Record) bool {
+	return s.hasFeature(feature.ImmediateRecurrencePages) && added.FirstAlertID != ""
 }
 
 // awaitsRepetition reports whether r is to be sent again, once restoreGracePeriod has let the source resend the repair too.

@@ -113,10 +113,10 @@ func TestLeaderDeliversInPlaceOfAnAssignedNodeThatIsCutOff(t *testing.T) {
 	require.Len(t, f.takeMessageIDs("pager", time.Second), 1)
 }
 
-// replaceCellAfterBreach returns an empty cell to which the source has resent a breach that the webhook has seen resolved.
-func replaceCellAfterBreach(t *testing.T) *pagedCell {
+// replaceCellAfterBreach returns an empty cell at featureVersion, whose webhook has seen the breach of version 2 resolved.
+func replaceCellAfterBreach(t *testing.T, featureVersion uint64) *pagedCell {
 	c := newPagedCell(t)
-	c.activateVersion(feature.Release031)
+	c.activateVersion(featureVersion)
 	empty := c.takeBackup()
 	c.evaluateFirstVersion()
 	c.breachPod(2, "a")
@@ -124,15 +124,15 @@ func replaceCellAfterBreach(t *testing.T) *pagedCell {
 	c.runReviews(10 * time.Minute)
 	c.replaceState(empty)
 	c.evaluateFirstVersion()
-	c.breachPod(2, "a")
-	c.world.RunFor(time.Second)
-	require.Empty(t, c.webhookPages)
 	return c
 }
 
-func TestBriefRecurrenceThatIsNotResentPagesAtOnceInAnEmptySingleCell(t *testing.T) {
-	c := replaceCellAfterBreach(t)
-	c.runReviews(11 * time.Minute)
+func TestBriefRecurrenceInAResentIncidentFromBeforeTheUpgradePagesAtOnce(t *testing.T) {
+	c := replaceCellAfterBreach(t, feature.Release030)
+	c.breachPod(2, "a")
+	c.world.RunFor(time.Second)
+	require.Empty(t, c.webhookPages)
+	c.activateVersion(feature.Release031)
 	c.repairPod("a")
 	c.breachPod(4, "a")
 	c.repairPod("a")

@@ -69,35 +69,6 @@ func TestOpenBugStandingBreachIsSentAgainAfterARestore(t *testing.T) {
 	t.Skip("expected failure")
 }
 
-// A first cell has the same input as the empty replacement in TestRecurrenceHasAPageInAnEmptySingleCell, which must send the page again.
-func TestOpenBugNewCellRepeatsThePageOfARecurrenceWithoutTime(t *testing.T) {
-	// The control breaches after the ten minutes in which an action without a time may be a resent one.
-	for attachmentAge, expectedCount := range map[time.Duration]int{11 * time.Minute: 1, 0: 2} {
-		c := newPagedCell(t)
-		c.evaluateFirstVersion()
-		c.runReviews(attachmentAge)
-		c.breachPod(2, "a")
-		c.runReviews(20 * time.Second)
-		c.repairPod("a")
-		c.breachPod(4, "a")
-		c.runReviews(3 * time.Minute)
-		require.Equal(t, 1, c.requirePagesMatch())
-		require.Equal(t, expectedCount, c.countOpenings(), "attachmentAge %s", attachmentAge)
-	}
-	t.Skip("expected failure")
-}
-
-func TestOpenBugBriefEarlyRecurrenceWithoutTimeHasNoPageInAnEmptySingleCell(t *testing.T) {
-	c := replaceCellAfterBreach(t)
-	c.repairPod("a")
-	c.breachPod(4, "a")
-	c.runReviews(20 * time.Second)
-	c.repairPod("a")
-	c.runReviews(10 * time.Minute)
-	require.Equal(t, 1, c.countOpenings(), "the bug is fixed: remove its known issue")
-	t.Skip("expected failure")
-}
-
 func TestOpenBugLostQuorumOfANodeThatNeverReturnsStaysOpenAtAWebhook(t *testing.T) {
 	for isLost, expectedEndCount := range map[bool]int{false: 2, true: 1} {
 		f := newFixture(t, newWebhookReceiver("pager", config.WebhookIncidents))

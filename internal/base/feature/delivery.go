@@ -10,5 +10,5 @@ const InheritedAlertmanagerLabels Gate = Release031
 // MovedRemovals makes the new cell of a cluster send the resolutions that a removed Alertmanager is owed.
 const MovedRemovals Gate = Release031
 
-// ImmediateRecurrencePages sends an incident that may be resent again at once, if its breach recurs by an action that is not.
+// ImmediateRecurrencePages sends an incident that may be resent again at once, if its breach recurs.
 const ImmediateRecurrencePages Gate = Release031

@@ -76,12 +76,24 @@ const cellKey = "cell:"
 
 var restoredInfix = regexp.MustCompile(`:restored-\d+`)
 
+// GetUntimedKey returns Key without the time of the opening, which it has if the action is a minute older than its cluster's first report.
+func (p Page) GetUntimedKey() string {
+	return strings.Replace(p.Key, fmt.Sprintf(":at-%d:", p.OpenedAt.Unix()), ":", 1)
+}
+
 // checkIncidentPages allows a page to repeat, but only under the same key.
 func (c *checker) checkIncidentPages(hasRestore bool) {
 	opened, resolved := map[string]Page{}, map[string]Page{}
+	firstKeys := map[string]string{}
 	for _, page := range c.Pages {
-		if hasRestore {
+		if hasRestore && restoredInfix.MatchString(page.Key) {
 			page.Key = restoredInfix.ReplaceAllString(page.Key, "")
+		} else if page.IncidentID != "" && len(page.Clusters) == 0 {
+			key := page.Key[:strings.LastIndexByte(page.Key, ':')+1]
+			if firstKeys[page.IncidentID] = cmp.Or(firstKeys[page.IncidentID], key); firstKeys[page.IncidentID] != key {
+				c.reportError(ErrPage, "the webhook received %+v, expected a key that starts with %s", page, firstKeys[page.IncidentID])
+			}
+			page.Key = page.GetUntimedKey()
 		}
 		switch page.Type {
 		case api.NotificationIncidentOpened:

@@ -60,10 +60,13 @@ func TestCheckDetectsEachDefectOfPagesListsAndConfiguration(t *testing.T) {
 		addDefect func(*History, *Node)
 		expected  error
 	}{
-		"no page":                      {func(h *History, _ *Node) { h.Pages = nil }, ErrPage},
-		"second page of a breach":      {addOpening("breaches:2:node-overcommit"), ErrPage},
-		"page of a safe action":        {addOpening("breaches:3:node-overcommit"), ErrPage},
-		"repeat under another key":     {func(h *History, _ *Node) { h.Pages[1].Key += ":2" }, ErrPage},
+		"no page":                  {func(h *History, _ *Node) { h.Pages = nil }, ErrPage},
+		"second page of a breach":  {addOpening("breaches:2:node-overcommit"), ErrPage},
+		"page of a safe action":    {addOpening("breaches:3:node-overcommit"), ErrPage},
+		"repeat under another key": {func(h *History, _ *Node) { h.Pages[1].Key += ":2" }, ErrPage},
+		"repeat under a timed key": {func(h *History, _ *Node) {
+			h.Pages[1].Key, h.Pages[1].OpenedAt = h.Pages[1].IncidentID+":at-2:opened", time.Unix(2, 0)
+		}, ErrPage},
 		"resolution before the repair": {func(h *History, _ *Node) { h.Pages[2].ReceivedAt = 4 * time.Second }, ErrPage},
 		"resolution without a repair":  {func(h *History, _ *Node) { h.Breaches[0].RepairVersion = 0 }, ErrPage},
 		"resolution before opening":    {func(h *History, _ *Node) { slices.Reverse(h.Pages) }, ErrPage},

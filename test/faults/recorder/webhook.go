@@ -122,7 +122,7 @@ func (w *webhookReceiver) waitForBreaches(ctx context.Context, breaches []histor
 	return retryCall(ctx, func() error {
 		hasKey := map[string]bool{}
 		for _, page := range w.listPages() {
-			hasKey[page.Key] = true
+			hasKey[page.GetUntimedKey()] = true
 		}
 		for _, breach := range breaches {
 			if id := breach.GetIncidentID(); !hasKey[id+":opened"] || breach.RepairVersion != 0 && !hasKey[id+":resolved"] {
