@@ -174,6 +174,9 @@ type NotificationData struct {
 	// OwnedKeys has the keys of OpenIncidents under which no other running cell has incidents. There the cell has also lost
 	// every unlisted incident that another Instance has opened, whatever its time.
 	OwnedKeys []string `json:"owned_keys,omitempty"`
+	// NodesWithoutQuorum accompanies the key "cell:NAME", and lists the members of Cell that may have no quorum. If it is not nil,
+	// the outage of every other node of Cell has ended if it began before OpenedBefore. A lost node cannot report that.
+	NodesWithoutQuorum []string `json:"nodes_without_quorum,omitzero"`
 	// URL is a page of the web console, if its address is configured.
 	URL string `json:"url,omitempty"`
 }

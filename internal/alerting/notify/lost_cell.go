@@ -51,6 +51,7 @@ func (w *webhook) endLostPages(cell string, done func(error)) {
 	now, key := w.Cell.GetCellTime().UTC(), cellKeyPrefix+cell
 	w.sendMessage(api.NotificationIncidentsReconciled, fmt.Sprintf("%s:%d", w.NodeName, now.UnixMilli()), now, api.NotificationData{
 		Node: w.NodeName, Instance: w.formatInstance(), OpenedBefore: now, OwnedKeys: []string{key},
+		Cell: cell, NodesWithoutQuorum: w.listNodesWithoutQuorum(),
 		OpenIncidents: map[string][]string{key: append([]string{}, w.Tracker.ListPagedIDs(&w.endpoint, "")...)},
 	}, done)
 }

@@ -36,6 +36,17 @@ func (n *Notifier) isBehindLeader() bool {
 	return n.Cell.HasControlQuorum() && !n.Cell.IsControlLeader() && len(n.Cell.GetHealth().Waits) == 0
 }
 
+// listNodesWithoutQuorum returns the members whose outage may go on. The result is not nil.
+func (n *Notifier) listNodesWithoutQuorum() []string {
+	names := []string{}
+	for _, member := range n.Cell.GetHealth().Members {
+		if !isEligible(member) {
+			names = append(names, member.Name)
+		}
+	}
+	return names
+}
+
 // findReportableOutage returns nil unless the node has lacked quorum for long, or waits for a node that only an
 // operator can bring back.
 func (n *Notifier) findReportableOutage() *outage {

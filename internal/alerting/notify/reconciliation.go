@@ -55,7 +55,8 @@ func (w *webhook) reconcileIncidents(done func(error)) {
 	for _, name := range names {
 		key := name
 		if name == "" {
-			key = cellKeyPrefix + w.Cell.Status().Cell
+			data.Cell, data.NodesWithoutQuorum = w.Cell.Status().Cell, w.listNodesWithoutQuorum()
+			key = cellKeyPrefix + data.Cell
 		}
 		data.OpenIncidents[key] = append(w.Tracker.ListPagedIDs(&w.endpoint, name), restores[name].MovedIDs...)
 		// A running cell can have a cluster of the same name as a new one, or one that has left. Unnamed cells share a key.
