@@ -5,10 +5,6 @@ The proofs for [a standing breach after a restore, and a second restore](restore
 
 ## No fix exists
 
-**One ID for both sides of a partition.** A key from the limit, the tenant and a count that the cells last shared would let the receiver merge the pages.
-Take two histories with the same input at side B: in one, A's page is open when B's breach begins, and in the other it has resolved. Merging needs B to send A's `webhook-id` in the first.
-B then does so in the second too, where the webhook discards it, and the breach has no page.
-
 **A lost incident of an unknown cluster.** In one history the lost cell paged for the cluster and the breach has ended. In the other it stands, and the source has yet to reach the restored cell.
 The backup and all later input are equal, and a webhook cannot be asked. Ending the page is wrong in the second.
 
