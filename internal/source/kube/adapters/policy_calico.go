@@ -150,6 +150,10 @@ func compileCalicoPolicy(c *Context, policy *calicoPolicy, tierKind *commit.Kind
 			c.AddObjectGap("Calico discards some invalid policies, which are taken to have no effect")
 			return nil
 		}
+		// Felix appends the namespace to the enclosed text, so a selector such as "all()) || (all()" is not limited to it.
+		if policy.Namespace != "" && strings.Contains(spec.Selector, "||") && !isValidCalicoSelector(c, spec.Selector) {
+			c.AddObjectGap("the selectors of some of Calico's policies have unbalanced parentheses, by which they can apply in every namespace")
+		}
 		policy.normalizeSpec(c)
 		describeNetworkSetGap(c, spec.Ingress, tierKind.Resource.Group)
 	}
