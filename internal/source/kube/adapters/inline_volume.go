@@ -56,8 +56,7 @@ func adaptInlineVolumes(c *Context, pod *corev1.Pod) {
 				c.AddObjectGap("inline volumes that are mounted with subPathExpr are not checked")
 				continue
 			}
-			c.ChargeWork((len(stored.names) - 1) * bodyUnits)
-			holder.Charges = append(holder.Charges, stored.listHolds(action.Charge{Shared: isReadOnly || mount.ReadOnly}, mount.SubPath)...)
+			holder.Charges = append(holder.Charges, stored.listHolds(c, action.Charge{Shared: isReadOnly || mount.ReadOnly}, mount.SubPath)...)
 		}
 	}
 	emitPodHolder(c, holder, pod, podRecord{})

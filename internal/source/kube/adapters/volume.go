@@ -45,7 +45,7 @@ func adaptVolume(c *Context, volume *corev1.PersistentVolume) {
 		})
 	}
 	hold.ErasureUncertain = statesUncertainErasures(c) && isStorageErasureUncertain(volume)
-	holder.Charges = stored.listHolds(hold, "")
+	holder.Charges = stored.listHolds(c, hold, "")
 	c.Emit(holder)
 	emitRecyclingHolders(c, volume, stored, hold)
 }

@@ -104,16 +104,14 @@ func adaptVolumeMounts(c *Context, pod *corev1.Pod) {
 		bound, isBound := findBoundStorage(c, pod.Namespace, claim.ClaimName)
 		isComplete = isComplete && isBound
 		reached := bound.selectNode(c, pod.Spec.NodeName)
-		c.ChargeWork(len(reached.names) * bodyUnits)
-		holder.Charges = append(holder.Charges, reached.listHolds(action.Charge{Shared: bound.isShared}, "")...)
+		holder.Charges = append(holder.Charges, reached.listHolds(c, action.Charge{Shared: bound.isShared}, "")...)
 		if !bound.isShared || bound.hasReadOnlyOption || claim.ReadOnly || !checksStorageWriters(c) {
 			continue
 		}
 		// The kubelet ignores the access modes and the readOnly of a PersistentVolume.
 		for _, mount := range mounts[volume.Name] {
 			if !mount.ReadOnly {
-				c.ChargeWork(len(reached.names) * bodyUnits)
-				holder.Charges = append(holder.Charges, reached.listHolds(action.Charge{}, mount.SubPath)...)
+				holder.Charges = append(holder.Charges, reached.listHolds(c, action.Charge{}, mount.SubPath)...)
 			}
 		}
 	}

@@ -44,9 +44,10 @@ type storage struct {
 }
 
 // listHolds returns a copy of hold for subPath under each name.
-func (s *storage) listHolds(hold action.Charge, subPath string) (holds []action.Charge) {
+func (s *storage) listHolds(c *Context, hold action.Charge, subPath string) (holds []action.Charge) {
 	hold.Family = action.FamilyVolume
 	for index, name := range slices.Concat(s.names, s.formerNames) {
+		c.ChargeWork(publicationUnits + len(name))
 		hold.Counter, hold.Shared = ShortenName(joinSubPath(name, subPath)), hold.Shared || index >= len(s.names)
 		holds = append(holds, hold)
 	}

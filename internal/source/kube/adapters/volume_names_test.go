@@ -2,9 +2,11 @@ package adapters_test
 
 import (
 	"fmt"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
+	corev1 "k8s.io/api/core/v1"
 
 	"github.com/to-harbor/plimsoll/action"
 	"github.com/to-harbor/plimsoll/api"
@@ -57,4 +59,15 @@ func TestAffinityOfManyNodesHasBoundedHoldsAndAGap(t *testing.T) {
 	require.Len(t, s.MapPut(newNode(65)), 1, "a further node restates no volume")
 	require.Contains(t, s.FormatCoverage(), "the same affinity or none: acme")
 	s.RequirePut(s.newBoundVolume("globex", poolPathFields), api.RuleVolumeConflict)
+}
+
+func TestLongExportWithManyMountsHasBoundedCost(t *testing.T) {
+	s := newScenario(t)
+	pod := s.newRunningPod("acme", "wide", `containers: [{name: main}], volumes: [{name: data, nfs: {server: nfs}}]`)
+	pod.Spec.Volumes[0].NFS.Path = strings.Repeat("a", 1<<19)
+	for index := range 4000 {
+		pod.Spec.Containers[0].VolumeMounts = append(pod.Spec.Containers[0].VolumeMounts, corev1.VolumeMount{Name: "data", SubPath: fmt.Sprint(index)})
+	}
+	s.RequirePut(pod)
+	require.Contains(t, s.FormatCoverage(), "some objects of acme are not checked, because they exceed the limits")
 }

@@ -79,7 +79,7 @@ func emitRecyclingHolders(c *Context, volume *corev1.PersistentVolume, stored st
 			// that has failed, or whose volume is being deleted, may or may not finish.
 			isAmbiguous := claim.UID == "" && claim.Namespace != "" || hasFailed && !hold.Erases || volume.DeletionTimestamp != nil
 			hold.ErasureUncertain = statesUncertainErasures(c) && isRecyclable && isAmbiguous && !confirmsErasure
-			holder.Charges = stored.listHolds(hold, "")
+			holder.Charges = stored.listHolds(c, hold, "")
 			c.Emit(holder)
 		}
 	}
