@@ -18,6 +18,10 @@ func FindGainedPermission(former, permissions []string) string {
 	if len(former) == 0 || slices.Equal(former, permissions) {
 		return ""
 	}
+	isUnchanged := make(map[string]bool, len(former))
+	for _, permission := range former {
+		isUnchanged[permission] = true
+	}
 	type grant struct{ verb, target string }
 	isGranted := map[grant]bool{}
 	for _, permission := range former {
@@ -27,11 +31,14 @@ func FindGainedPermission(former, permissions []string) string {
 		}
 	}
 	for _, permission := range permissions {
+		if isUnchanged[permission] || permission == NoPermissions {
+			continue
+		}
 		verbs, target, _ := strings.Cut(permission, " ")
 		covering := listCoveringTargets(target)
 		for verb := range strings.SplitSeq(verbs, ",") {
 			isCovered := slices.ContainsFunc(covering, func(each string) bool { return isGranted[grant{verb, each}] || isGranted[grant{"*", each}] })
-			if !isCovered && permission != NoPermissions {
+			if !isCovered {
 				return strings.TrimSpace(verb + " " + target)
 			}
 		}

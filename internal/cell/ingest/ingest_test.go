@@ -226,6 +226,11 @@ func TestNewFieldWaitsForItsFeatureVersion(t *testing.T) {
 	}
 }
 
+func TestPermissionsWaitForTheirFeatureVersion(t *testing.T) {
+	request := NewRequest([]action.Action{{Cluster: "eu-1", Version: 1, Body: &action.PutRoleBinding{Name: "a", Permissions: []string{action.NoPermissions}}}})
+	require.EqualValues(t, 4, request.shares[0].featureVersion)
+}
+
 func TestNewFamilyWaitsForItsFeatureVersion(t *testing.T) {
 	for family, isNew := range map[action.Family]bool{action.FamilyAddress: false, action.FamilyDeviceID: true, action.FamilyFabric: true, action.FamilyRoute: true, action.FamilyStranded: true} {
 		changes := []action.Body{&action.PutCharges{Holder: "a", Charges: []action.Charge{{Family: family, Counter: "x"}}}}

@@ -113,7 +113,7 @@ func onRoute(kind string, protocols ...string) Handler {
 				if !listener.isSelectedBy(parent) || !listener.admitsKind(kind, protocols) || !listener.admitsNamespace(c, parent.Namespace, route.Namespace) {
 					continue
 				}
-				scope := routeScope{"gateway/" + FormatKey(parent.Namespace, parent.Name), listener.Name, true}
+				scope := routeScope{name: "gateway/" + FormatKey(parent.Namespace, parent.Name), listener: listener.Name, hasDeepWildcards: true}
 				for _, hostname := range listener.intersectHostnames(route.Spec.Hostnames) {
 					publisher.publishMatches(c, scope, hostname, paths)
 				}

@@ -26,6 +26,8 @@ type routeScope struct {
 	name, listener string
 	// hasDeepWildcards reports that "*." stands for any number of labels, and not only one.
 	hasDeepWildcards bool
+	// awaitedClass, unless it is empty, is the class whose Ingresses without an address these are.
+	awaitedClass string
 }
 
 // pathMatch is the paths that one rule of a route matches. The zero value matches all.
@@ -61,7 +63,7 @@ type routeClaim struct {
 }
 
 var (
-	// routeClaims has each match of a tenant's route under its key. routeClaimants has the first two tenants of each key.
+	// routeClaims has each match of a tenant's route under its key. routeClaimants has the listRepresentatives of each key.
 	routeClaims    = NewIndex[routeClaim]("route claims")
 	routeClaimants = NewIndex[claimant]("route claimants")
 	// claimedWildcards has the key of the zero pathMatch for each wildcard that has a claim.
@@ -158,13 +160,17 @@ func adaptRouteMatch(c *Context, key string, claims []routeClaim) {
 	for index, claim := range claims {
 		claimants[index] = claim.claimant
 	}
-	firstClaimants := listFirstClaimants(claimants, 2)
+	firstClaimants, isComplete := listRepresentatives(claimants)
+	if !isComplete {
+		c.AddExampleGap(fmt.Sprintf("traffic-capture compares the Ingresses of only %d proxies of one class for each hostname and path", maxProxySets), match.formatCounter())
+	}
 	for _, first := range firstClaimants {
 		routeClaimants.Publish(c, key, first)
 	}
 	if match.matchType == pathDescendant {
 		return
 	}
+	var enclosing []claimant
 	if match.matchType != unmatchedPaths {
 		wildcards := slices.DeleteFunc(listWildcards(match.hostname, match.scope.hasDeepWildcards), func(wildcard string) bool {
 			return !claimedWildcards.Has(c, formatHostnameKey(match.scope, wildcard))
@@ -176,10 +182,11 @@ func adaptRouteMatch(c *Context, key string, claims []routeClaim) {
 			return
 		}
 		for _, overlapping := range listOverlappingMatches(match, wildcards) {
-			claimants = append(claimants, routeClaimants.List(c, overlapping.formatKey())...)
+			enclosing = append(enclosing, routeClaimants.List(c, overlapping.formatKey())...)
 		}
 	}
-	if claimants = listFirstClaimants(claimants, len(claimants)); len(claimants) > 1 {
+	claimants = append(listCompetitors(claimants, slices.Concat(firstClaimants, enclosing)), listCompetitors(enclosing, firstClaimants)...)
+	if claimants = listFirstClaimants(claimants, len(claimants)); len(claimants) > 1 && !match.scope.isAwaitingAddresses(c) {
 		emitClaims(c, action.FamilyRoute, match.formatCounter(), claimants...)
 	}
 }

@@ -30,13 +30,13 @@ func adaptIngress(c *Context, ingress *networkingv1.Ingress) {
 		return
 	}
 	class := findIngressClass(c, ingress)
-	addresses := publishIngressAddress(c, ingress, class)
+	status := publishIngressStatus(c, ingress, class)
 	publishPatternHostnames(c, ingress, class)
 	if publisher.tenant == "" {
 		return
 	}
 	hasDefaultBackend := ingress.Spec.DefaultBackend != nil && c.Options.FeatureVersion.Has(feature.DefaultBackends)
-	for _, scope := range listIngressScopes(c, ingress, class, addresses) {
+	for _, scope := range listIngressScopes(c, ingress, class, status, &publisher.claimant) {
 		// Each key has the name, which can come from an annotation.
 		if hasObjectLimits(c) {
 			scope.name = ShortenName(scope.name)

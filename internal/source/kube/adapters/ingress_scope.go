@@ -12,6 +12,7 @@ import (
 )
 
 // This file finds the Ingresses that share a proxy or a load balancer. See journal/bugs/ingresses-with-separate-load-balancers.md.
+// The function of an Ingress reads nothing that another Ingress's status changes, or one tenant could have all evaluated again.
 
 const (
 	ingressClassAnnotation = "kubernetes.io/ingress.class"
@@ -22,6 +23,7 @@ const (
 	ciliumModeAnnotation = "ingress.cilium.io/loadbalancer-mode"
 	// maxIngressAddresses bounds the addresses of a status that are compared. A proxy on the host's network lists each of its nodes.
 	maxIngressAddresses = 4
+	awaitedAddressGap   = "traffic-capture does not compare an Ingress whose class can have several load balancers until its status has an address"
 )
 
 var (
@@ -46,8 +48,10 @@ var (
 	ingressAddresses = NewIndex[classAddress]("ingress addresses")
 	classAddresses   = NewIndex[classAddress]("addresses of ingress classes")
 	addressClasses   = NewIndex[classAddress]("ingress classes of addresses")
-	// splitClasses has each class with several classAddresses.
-	splitClasses = NewIndex[struct{}]("ingress classes with several addresses")
+	// addressedClasses maps "UID/HASH" of an Ingress and its addresses to a hash of the class in which it got them.
+	addressedClasses = newRetainedTextIndex("classes of ingress addresses")
+	// awaitingIngresses maps the class of an unknown controller to its Ingresses without an address.
+	awaitingIngresses = NewIndex[string]("ingresses that await an address")
 )
 
 func init() {
@@ -56,9 +60,9 @@ func init() {
 			classAddresses.Publish(c, first.class, first)
 			addressClasses.Publish(c, first.address, first)
 		}),
-		OnIndexKey(classAddresses, func(c *Context, class string, addresses []classAddress) {
-			if len(addresses) > 1 {
-				splitClasses.Publish(c, class, struct{}{})
+		OnFirstValue(awaitingIngresses, func(c *Context, ingress string) {
+			if classAddresses.Has(c, c.Subject) {
+				c.AddExampleGap(awaitedAddressGap, ingress)
 			}
 		}),
 		OnIndexKey(addressClasses, func(c *Context, _ string, classes []classAddress) {
@@ -79,9 +83,13 @@ func publishIngressClass(c *Context, class *networkingv1.IngressClass) {
 	}
 }
 
+func getStatedClass(ingress *networkingv1.Ingress) string {
+	return cmp.Or(ptr.Deref(ingress.Spec.IngressClassName, ""), ingress.Annotations[ingressClassAnnotation])
+}
+
 // findIngressClass returns the class of ingress. Without an IngressClass, its controller is its name.
 func findIngressClass(c *Context, ingress *networkingv1.Ingress) ingressClass {
-	name := cmp.Or(ptr.Deref(ingress.Spec.IngressClassName, ""), ingress.Annotations[ingressClassAnnotation])
+	name := getStatedClass(ingress)
 	class, _ := ingressClasses.Get(c, name)
 	class.name = cmp.Or(name, class.name, "(no class)")
 	class.controller = cmp.Or(class.controller, class.name)
@@ -98,11 +106,20 @@ func (class ingressClass) hasController(nameParts []string) bool {
 	return slices.ContainsFunc(nameParts, func(part string) bool { return strings.Contains(class.controller, part) })
 }
 
-// publishIngressAddress returns the addresses in the status of ingress that are compared.
-func publishIngressAddress(c *Context, ingress *networkingv1.Ingress, class ingressClass) (addresses []string) {
+// ingressStatus has the addresses of an Ingress that are compared.
+type ingressStatus struct {
+	addresses []string
+	// isStale reports that it got them in another class. A controller leaves the status of an Ingress that it no longer serves.
+	isStale bool
+}
+
+func (s ingressStatus) isKnown() bool { return len(s.addresses) > 0 && !s.isStale }
+
+func publishIngressStatus(c *Context, ingress *networkingv1.Ingress, class ingressClass) ingressStatus {
 	if !c.Options.FeatureVersion.Has(feature.IngressAddresses) {
-		return nil
+		return ingressStatus{}
 	}
+	var addresses []string
 	c.ChargeWork(len(ingress.Status.LoadBalancer.Ingress) * elementUnits)
 	for _, point := range ingress.Status.LoadBalancer.Ingress {
 		if address, isValid := parseAddress(point.IP); isValid {
@@ -113,57 +130,60 @@ func publishIngressAddress(c *Context, ingress *networkingv1.Ingress, class ingr
 		}
 	}
 	if len(addresses) == 0 {
-		return nil
+		return ingressStatus{}
 	}
 	slices.Sort(addresses)
 	addresses = slices.Compact(addresses)
-	first := classAddress{ShortenName(class.name), addresses[0]}
-	ingressAddresses.Publish(c, FormatKey(first.class, first.address), first)
-	return addresses[:min(len(addresses), maxIngressAddresses)]
+	status := ingressStatus{addresses: addresses[:min(len(addresses), maxIngressAddresses)]}
+	// A change of the default class is no move, and would need a retained value for each Ingress.
+	statedClass := hashRecord(getStatedClass(ingress))
+	status.isStale = keepFirstValue(c, addressedClasses, FormatKey(string(ingress.UID), hashRecord(status.addresses)), statedClass) != statedClass
+	if first := (classAddress{ShortenName(class.name), addresses[0]}); !status.isStale {
+		ingressAddresses.Publish(c, FormatKey(first.class, first.address), first)
+	}
+	return status
 }
 
-// listIngressScopes returns the sets of Ingresses with which ingress competes. addresses is the result of publishIngressAddress.
-func listIngressScopes(c *Context, ingress *networkingv1.Ingress, class ingressClass, addresses []string) (scopes []routeScope) {
+// listIngressScopes returns the sets of Ingresses with which ingress competes. It sets the proxies of own.
+func listIngressScopes(c *Context, ingress *networkingv1.Ingress, class ingressClass, status ingressStatus, own *claimant) (scopes []routeScope) {
 	wholeClass, group := routeScope{name: "ingress/" + class.name, hasDeepWildcards: class.isAWS()}, ingress.Annotations[awsGroupAnnotation]
 	isAWS := class.isAWS() && !class.isGKE()
 	if isAWS && group != "" {
 		scopes = append(scopes, routeScope{name: "ingress-group/" + group, hasDeepWildcards: true})
 	}
-	if isAWS && class.hasParameters && len(addresses) == 0 {
+	if isAWS && class.hasParameters && len(status.addresses) == 0 {
 		c.AddExampleGap("traffic-capture does not read the IngressClassParams that can join Ingresses into a group; classes", class.name)
 	}
-	if !c.Options.FeatureVersion.Has(feature.IngressAddresses) {
+	isDedicated := class.isGKE() || slices.Contains(dedicatedControllers, class.controller)
+	switch {
+	case !c.Options.FeatureVersion.Has(feature.IngressAddresses):
 		if isAWS || class.isGKE() {
 			return scopes
 		}
 		return []routeScope{wholeClass}
-	}
-	// The parameters of a class take precedence over the annotation.
-	if len(scopes) > 0 && !class.hasParameters {
+	case len(scopes) > 0 && !class.hasParameters: // The parameters of a class take precedence over the annotation.
 		return scopes
-	}
-	isDedicated := class.isGKE() || slices.Contains(dedicatedControllers, class.controller)
-	if !isDedicated && isOneProxy(c, class) {
+	case !isDedicated && class.hasController(sharedProxies):
+		if status.isKnown() {
+			own.proxies = joinValues(status.addresses, ",")
+		}
 		return []routeScope{wholeClass}
-	}
-	if class.controller == ciliumController && ingress.Annotations[ciliumModeAnnotation] == "shared" {
+	case !isDedicated && !status.isKnown():
+		awaitingIngresses.Publish(c, ShortenName(class.name), c.Subject)
+		scopes = append(scopes, routeScope{name: wholeClass.name, awaitedClass: ShortenName(class.name)})
+	case class.controller == ciliumController && ingress.Annotations[ciliumModeAnnotation] == "shared":
 		scopes = append(scopes, wholeClass)
 	}
-	for _, address := range addresses {
-		scopes = append(scopes, routeScope{wholeClass.name, address, wholeClass.hasDeepWildcards})
+	for _, address := range status.addresses {
+		scopes = append(scopes, routeScope{name: wholeClass.name, listener: address, hasDeepWildcards: wholeClass.hasDeepWildcards})
 	}
-	mayBeShared := !isDedicated || class.controller == ciliumController || class.hasParameters && !isAWS
-	if len(scopes) == 0 && mayBeShared {
-		c.AddObjectGap("traffic-capture does not compare an Ingress whose class can have several load balancers until its status has an address")
+	if len(scopes) == 0 && (class.controller == ciliumController || class.hasParameters && !isAWS) {
+		c.AddObjectGap(awaitedAddressGap)
 	}
 	return scopes
 }
 
-// isOneProxy reports whether all Ingresses of class compete, whatever their status. The addresses decide for an unknown
-// controller that reports any, and for a known one that reports several.
-func isOneProxy(c *Context, class ingressClass) bool {
-	if class.hasController(sharedProxies) {
-		return !splitClasses.Has(c, ShortenName(class.name))
-	}
-	return !classAddresses.Has(c, ShortenName(class.name))
+// isAwaitingAddresses reports whether the routes of s are Ingresses without an address, of a controller that reports those.
+func (s routeScope) isAwaitingAddresses(c *Context) bool {
+	return s.awaitedClass != "" && classAddresses.Has(c, s.awaitedClass)
 }

@@ -23,7 +23,7 @@ const (
 	bytesPerComparison = 32
 )
 
-// comparedMatch has the first two tenants of match.
+// comparedMatch has the listRepresentatives of match.
 type comparedMatch struct {
 	match     routeMatch
 	claimants []claimant
@@ -139,12 +139,13 @@ func compareDottedMatches(c *Context, key string, dotted []comparedMatch) {
 				c.AddExampleGap("traffic-capture takes the dots of some regular expressions as text, because their hostname has too many paths", first.scope.name+"/"+hostname)
 				return
 			}
-			if index := slices.IndexFunc(group, pattern.isCapturedBy); index >= 0 {
+			if index := slices.IndexFunc(group, pattern.isCapturedBy); index >= 0 && !first.scope.isAwaitingAddresses(c) {
 				overlapping := pattern.match
 				if overlapping.hostname == hostname {
 					overlapping = group[index].match
 				}
-				emitClaims(c, action.FamilyRoute, overlapping.formatCounter(), listFirstClaimants(slices.Concat(pattern.claimants, group[index].claimants), 4)...)
+				competitors := append(listCompetitors(pattern.claimants, group[index].claimants), listCompetitors(group[index].claimants, pattern.claimants)...)
+				emitClaims(c, action.FamilyRoute, overlapping.formatCounter(), competitors...)
 			}
 		}
 	}
@@ -165,5 +166,5 @@ func (m *comparedMatch) isCapturedBy(other *comparedMatch) bool {
 			return false
 		}
 	}
-	return len(m.claimants)+len(other.claimants) > 2 || m.claimants[0].tenant != other.claimants[0].tenant
+	return len(listCompetitors(m.claimants, other.claimants)) > 0
 }

@@ -20,6 +20,8 @@ const (
 	// maxPermissionBytes bounds the permissions of a role. One with more counts as allPermissions.
 	maxPermissionBytes = 48 << 10
 	allPermissions     = "* * * * *"
+	// maxListingBindings bounds the RoleBindings of one namespace that state the permissions of one role, which each of its edits sends again.
+	maxListingBindings = 4
 )
 
 // roleGrant is what a role permits.
@@ -34,10 +36,12 @@ type roleGrant struct {
 }
 
 var (
-	// roleGrants has each ClusterRole under its name, and each Role in boundRoles under "namespace/name".
+	// roleGrants has each ClusterRole under its name, and each Role in foreignBindings under "namespace/name".
 	roleGrants = NewIndex[*roleGrant]("role grants")
-	// boundRoles has each Role that a binding gives to another tenant.
-	boundRoles = NewIndex[struct{}]("roles of foreign bindings")
+	// foreignBindings maps "namespace/kind/name" of a role to the RoleBindings there that give it to another tenant.
+	// listingBindings has the first maxListingBindings of each.
+	foreignBindings = NewIndex[string]("foreign bindings of roles")
+	listingBindings = NewIndex[struct{}]("bindings that list permissions")
 
 	permissionEscaper = strings.NewReplacer("%", "%25", " ", "%20", ",", "%2C")
 )
@@ -45,12 +49,19 @@ var (
 func init() {
 	register(Adapter{Name: "the permissions of roles", Gate: feature.RolePermissions, PartialRules: []api.Rule{api.RuleForeignRoleBinding}, Handlers: []Handler{
 		OnObject(commit.Roles, func(c *Context, role *rbacv1.Role) {
-			if boundRoles.Has(c, c.Subject) {
+			if foreignBindings.Has(c, formatBoundRole(role.Namespace, "Role", role.Name)) {
 				roleGrants.Publish(c, c.Subject, computeRoleGrant(c, role.Name, role.Rules))
+			}
+		}),
+		OnIndexKey(foreignBindings, func(c *Context, _ string, bindings []string) {
+			for _, binding := range bindings[:min(len(bindings), maxListingBindings)] {
+				listingBindings.Publish(c, binding, struct{}{})
 			}
 		}),
 	}})
 }
+
+func formatBoundRole(namespace, kind, name string) string { return FormatKey(namespace, kind+"/"+name) }
 
 func computeRoleGrant(c *Context, roleName string, rules []rbacv1.PolicyRule) *roleGrant {
 	grant, table := &roleGrant{}, permissionTable{verbs: map[string]sets.Set[string]{}}
@@ -166,7 +177,11 @@ func addPermissions(c *Context, body *action.PutRoleBinding, namespace string, r
 	key, kind := role.Name, commit.ClusterRoles
 	if role.Kind == "Role" {
 		key, kind = FormatKey(namespace, role.Name), commit.Roles
-		boundRoles.Publish(c, key, struct{}{})
+	}
+	if namespace != "" {
+		if foreignBindings.Publish(c, formatBoundRole(namespace, role.Kind, role.Name), c.Subject); !listingBindings.Has(c, c.Subject) {
+			return
+		}
 	}
 	// The return of an unreadable kind would look like a wider role.
 	if !c.State.IsReadable(kind) || !c.State.IsReadable(commit.Definitions) {

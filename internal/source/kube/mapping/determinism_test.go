@@ -40,6 +40,10 @@ var manifests = []string{
 	`{apiVersion: discovery.k8s.io/v1, kind: EndpointSlice, metadata: {namespace: NAMESPACE, name: NAME}, endpoints: [{addresses: [10.1.0.1]}]}`,
 	`{apiVersion: networking.k8s.io/v1, kind: Ingress, metadata: {namespace: NAMESPACE, name: NAME}, spec: {rules: [{host: NAME.example}]}}`,
 	`{apiVersion: networking.k8s.io/v1, kind: Ingress, metadata: {namespace: NAMESPACE, name: NAME}, spec: {rules: [{host: "*.example"}]}}`,
+	`{apiVersion: networking.k8s.io/v1, kind: Ingress, metadata: {namespace: NAMESPACE, name: NAME}, spec: {ingressClassName: nginx, rules: [{host: a.example}]},
+		status: {loadBalancer: {ingress: [{hostname: NAME}]}}}`,
+	`{apiVersion: networking.k8s.io/v1, kind: Ingress, metadata: {namespace: NAMESPACE, name: NAME}, spec: {rules: [{host: a.example, http: {paths: [{path: /a.b}]}}]},
+		status: {loadBalancer: {ingress: [{hostname: NAME}]}}}`,
 	`{apiVersion: resource.k8s.io/v1, kind: DeviceTaintRule, metadata: {name: NAME}, spec: {deviceSelector: {}, taint: {effect: NoSchedule}}}`,
 }
 
