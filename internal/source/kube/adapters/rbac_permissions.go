@@ -112,18 +112,19 @@ func (t *permissionTable) isFull() bool {
 
 func (t *permissionTable) addAccess(access resourceAccess, verbs []string) {
 	plural, subresource, hasSubresource := strings.Cut(access.resource, "/")
+	subresource = formatLiteralField(subresource)
 	if !hasSubresource && plural == rbacv1.ResourceAll {
-		subresource = plural
+		subresource = "*"
 	}
-	names := access.names
-	if len(names) == 0 {
-		names = []string{"*"}
-	}
-	for _, name := range names {
+	for index := range max(1, len(access.names)) {
 		if t.isFull() {
 			return
 		}
-		target := strings.Join([]string{formatPermissionField(access.group), formatPermissionField(plural), formatPermissionField(subresource), formatPermissionField(name)}, " ")
+		name := "*"
+		if len(access.names) > 0 {
+			name = formatLiteralField(access.names[index])
+		}
+		target := strings.Join([]string{formatPermissionField(access.group), formatPermissionField(plural), subresource, name}, " ")
 		if t.verbs[target] == nil {
 			t.verbs[target] = sets.New[string]()
 			t.byteCount += len(target)
@@ -143,6 +144,11 @@ func formatPermissionField(text string) string {
 		return "-"
 	}
 	return permissionEscaper.Replace(ShortenName(text))
+}
+
+// formatLiteralField is formatPermissionField for a subresource or a name, where RBAC has no wildcard.
+func formatLiteralField(text string) string {
+	return strings.ReplaceAll(formatPermissionField(text), "*", "%2A")
 }
 
 func (t *permissionTable) listPermissions() (permissions []string) {

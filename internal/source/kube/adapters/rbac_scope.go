@@ -27,9 +27,10 @@ var (
 	aggregatedResources = map[string][]string{"custom.metrics.k8s.io": {"pods", "services"}, "upload.cdi.kubevirt.io": {"uploadtokenrequests"}}
 	// aggregatedInformation lists resources of aggregated APIs that have no objects.
 	aggregatedInformation = map[string][]string{"subresources.kubevirt.io": {"guestfs", "version"}}
-	// installationResources lists the kinds that configure an operator and are not named after it.
+	// installationResources lists the kinds that configure an operator for the whole cluster. No object tells them from those of tenants.
 	installationResources = map[string][]string{
-		"hco.kubevirt.io": {"hyperconvergeds"}, "keda.sh": {"kedacontrollers"}, "operator.knative.dev": {"knativeeventings", "knativeservings"}, "ssp.kubevirt.io": {"ssps"},
+		"kubevirt.io": {"kubevirts"}, "hco.kubevirt.io": {"hyperconvergeds"}, "ssp.kubevirt.io": {"ssps"},
+		"keda.sh": {"kedacontrollers"}, "operator.knative.dev": {"knativeeventings", "knativeservings"},
 	}
 	// publicConfigMaps are those that Kubernetes publishes for every user.
 	publicConfigMaps = []string{"cluster-info", "extension-apiserver-authentication", "kube-root-ca.crt"}
@@ -89,7 +90,5 @@ func (a resourceAccess) isPublished() bool {
 	if a.group == corev1.GroupName && a.resource == "configmaps" {
 		return len(a.names) > 0 && len(a.names) <= len(publicConfigMaps) && !slices.ContainsFunc(a.names, func(name string) bool { return !slices.Contains(publicConfigMaps, name) })
 	}
-	// A kind that is named after its project's domain, as kubevirts.kubevirt.io, configures the installation.
-	labels := strings.Split(a.group, ".")
-	return len(labels) >= 2 && a.resource == labels[len(labels)-2]+"s" || slices.Contains(installationResources[a.group], a.resource)
+	return slices.Contains(installationResources[a.group], a.resource)
 }
