@@ -15,7 +15,7 @@
 
 **Fix.** Certificates and the authority stay in a directory that the kubelet updates. The key is a subpath. After an update of the Secret its link count is 0; if the certificate then has another key, the node drains and exits, and the kubelet mounts the new file when the container restarts (`prepareSubpathTarget` compares the two files). Nodes take turns by name, and only while all serve, so a bad Secret stops one node.
 
-**Tests.** `TestNodeMountsOnlyItsOwnKey` in `test/kubernetes`, `TestKeyMountIsStaleOnlyForACertificateOfAnotherKey` in `internal/security`, `TestNodesRestartForNewKeysInTurnsWhileAllServe` in `internal/cell/rollout`. No test runs a kubelet.
+**Tests.** `TestNodeMountsOnlyItsOwnKey` in `test/kubernetes`, `TestKeyMountIsStaleOnlyForACertificateOfAnotherKey` in `internal/security`, `TestNodesRestartForNewKeysInTurnsWhileAllServe` in `internal/cell/rollout`. No test runs a kubelet. A real node whose key was a descriptor of a deleted file exited 120 s after a renewal.
 
 **Cost.** A new key restarts each node once, within 12 minutes for three nodes. While a member is down the others keep their former certificates.
 

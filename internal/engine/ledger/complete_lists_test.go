@@ -71,6 +71,24 @@ func TestDeviceConflictFollowsTheTenantsOfManyHolds(t *testing.T) {
 	}
 }
 
+// Complete lists in each alert of a storm on one counter would take memory in the square of its tenants.
+func TestAlertsOfOneSubjectHaveBoundedLists(t *testing.T) {
+	const maxCount = 4000
+	for _, templates := range [][2]string{
+		{`"put_node":{"name":"n","capacity":{"cpu":1}}`, strings.Replace(oversizedBind, "node#", "n", 1)},
+		{oneDevicesPool, deviceClaim},
+	} {
+		s := newScript(t)
+		tenants := s.addTenants(maxCount+1, 8)
+		s.requireSafe(templates[0])
+		require.Equal(t, tenants[:maxCount], s.applyForEach(maxCount, templates[1]).Tenants)
+		alert := s.applyAction(strings.ReplaceAll(templates[1], "#", fmt.Sprint(maxCount)))
+		require.Equal(t, tenants[:api.MaxAlertTenants], alert.Tenants)
+		require.True(t, (&api.AlertFilter{Tenant: tenants[maxCount]}).Matches(&alert))
+		require.Equal(t, tenants, s.Findings()[0].Tenants)
+	}
+}
+
 func TestOpenBugTruncatedListsMatchUnaffectedNames(t *testing.T) {
 	for _, truncated := range []struct {
 		version    int

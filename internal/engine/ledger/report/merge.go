@@ -322,11 +322,12 @@ func (s *step) combineSummaries(summaries []*summary) (combined Activation, text
 	if len(combined.Evidence) > 0 {
 		condition = combined.Evidence[0].Condition
 	}
+	allowsLongLists := s.context.Settings.Has(feature.CompleteLists)
 	if tenants != nil {
-		combined.Tenants = tenants.listDetached(s.tenantLists, condition)
+		combined.Tenants, allowsLongLists = tenants.listDetached(s.tenantLists, condition), allowsLongLists && !tenants.isTruncated
 		tenants.release()
 	}
-	combined.boundLists(s.context.Settings.Has(feature.CompleteLists))
+	combined.boundLists(allowsLongLists)
 	DetachEvidence(combined.Evidence, nil)
 	if summaryIndex >= 0 {
 		text = combined.Evidence[summaryIndex].Summary

@@ -64,7 +64,13 @@ type tenantBuffer struct {
 	names  []string
 	// compactedCount is the length of names after the last compact.
 	compactedCount int
+	// isTruncated says that one of the subjects has more than maxSubjectTenants tenants, of which b has only the first.
+	isTruncated bool
 }
+
+// maxSubjectTenants bounds the tenants of one subject in an alert. Each action can alert on the same subject with another
+// list, and a step keeps all its alerts in memory. A list for many subjects is no longer than the work of its action.
+const maxSubjectTenants = 4000
 
 // minCompactedNames is the length from which a list that repeats names is compacted while it grows.
 const minCompactedNames = 4000
@@ -80,7 +86,20 @@ func newTenantBuffer(subjectTenant string, view rules.View) *tenantBuffer {
 	} else {
 		b.names = view.AppendTenants(b.names)
 	}
+	if len(b.sorted)+len(b.names) > maxSubjectTenants {
+		b.truncateLongList()
+	}
 	return b
+}
+
+// truncateLongList keeps the first api.MaxAlertTenants names of one subject if it has over maxSubjectTenants.
+func (b *tenantBuffer) truncateLongList() {
+	b.compact()
+	if len(b.sorted) > maxSubjectTenants {
+		*b = tenantBuffer{sorted: slices.Clone(b.sorted[:api.MaxAlertTenants]), isTruncated: true}
+	} else if len(b.names) > maxSubjectTenants {
+		*b = tenantBuffer{names: slices.Clone(b.names[:api.MaxAlertTenants]), isTruncated: true}
+	}
 }
 
 // compact keeps the distinct names, either in b.sorted or in b.names.
@@ -146,6 +165,7 @@ func moveTenants(target, source **tenantBuffer) {
 const maxUnitedTenants = 1000
 
 func (b *tenantBuffer) addBuffer(added *tenantBuffer) {
+	b.isTruncated = b.isTruncated || added.isTruncated
 	if len(b.sorted) <= max(maxUnitedTenants, 2*len(added.sorted)) {
 		b.sorted = uniteSorted(b.sorted, added.sorted)
 	} else {
