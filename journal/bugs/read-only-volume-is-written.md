@@ -9,6 +9,8 @@ A CSI driver may honour the access mode or `csi.readOnly`, but no object shows t
 
 **Fix.** Such volumes may still be bound to several tenants. A pod adds a writing hold for each mount or block device that is not read-only, also of a generic ephemeral volume.
 
+**Regression,** found by a tester (a model). Ceph's drivers add `ro` for `ReadOnlyMany`, so their readers paged. They are now exempt, as are those of JuiceFS and Mountpoint for S3, whose source shows the same. Any other driver counts as writable.
+
 **Tests.** `storage-writers.txt` of `TestScripts`, and a Kubernetes case.
 
 **Cost.** The agent keeps the mounts of a pod's claims in memory.

@@ -34,17 +34,18 @@ func adaptVolume(c *Context, volume *corev1.PersistentVolume) {
 		stored.names = []string{"persistentvolume/" + volume.Name + "/" + string(volume.UID)}
 		c.AddObjectGap("two volumes with the same storage are not detected for some in-tree volume types")
 	}
-	hasReadOnlyOption := hasReadOnlyMountOption(c, volume)
+	hasReadOnlyOption, isKept := hasReadOnlyMountOption(c, volume), isKeptByDriver(c, volume, stored.names)
 	hold := action.Charge{
-		Shared: isReadOnly || hasReadOnlyOption || slices.Equal(volume.Spec.AccessModes, []corev1.PersistentVolumeAccessMode{corev1.ReadOnlyMany}),
-		Erases: policy == corev1.PersistentVolumeReclaimDelete,
+		Shared: isReadOnly || hasReadOnlyOption || isReadOnlyMany(volume),
+		Erases: policy == corev1.PersistentVolumeReclaimDelete && !isKept,
 	}
 	if claim := volume.Spec.ClaimRef; claim != nil && claim.UID != "" {
 		claimedStorage.Publish(c, string(claim.UID), boundStorage{
-			storage: storage{names: stored.names, nodePath: stored.nodePath}, isShared: hold.Shared, hasReadOnlyOption: hasReadOnlyOption,
+			storage: storage{names: stored.names, nodePath: stored.nodePath}, isShared: hold.Shared,
+			isWriteProtected: hasReadOnlyOption || isMountedReadOnlyByDriver(volume),
 		})
 	}
-	hold.ErasureUncertain = statesUncertainErasures(c) && isStorageErasureUncertain(volume)
+	hold.ErasureUncertain = statesUncertainErasures(c) && isStorageErasureUncertain(volume) && !isKept
 	holder.Charges = stored.listHolds(c, hold, "")
 	c.Emit(holder)
 	emitRecyclingHolders(c, volume, stored, hold)

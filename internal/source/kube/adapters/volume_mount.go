@@ -28,8 +28,8 @@ var (
 // boundStorage is what a pod needs of the volume of its claim.
 type boundStorage struct {
 	storage
-	// isShared reports that the volume is meant for reading. Only hasReadOnlyOption keeps a pod from writing to it.
-	isShared, hasReadOnlyOption bool
+	// isShared reports that the volume is meant for reading. Only isWriteProtected keeps a pod from writing to it.
+	isShared, isWriteProtected bool
 }
 
 func init() {
@@ -105,7 +105,7 @@ func adaptVolumeMounts(c *Context, pod *corev1.Pod) {
 		isComplete = isComplete && isBound
 		reached := bound.selectNode(c, pod.Spec.NodeName)
 		holder.Charges = append(holder.Charges, reached.listHolds(c, action.Charge{Shared: bound.isShared}, "")...)
-		if !bound.isShared || bound.hasReadOnlyOption || claim.ReadOnly || !checksStorageWriters(c) {
+		if !bound.isShared || bound.isWriteProtected || claim.ReadOnly || !checksStorageWriters(c) {
 			continue
 		}
 		// The kubelet ignores the access modes and the readOnly of a PersistentVolume.

@@ -2,7 +2,6 @@ package adapters
 
 import (
 	"fmt"
-	"maps"
 	"net"
 	"net/netip"
 	"path"
@@ -21,7 +20,6 @@ import (
 
 const (
 	defaultISCSIPort = ":3260"
-	nfsDriver        = "nfs.csi.k8s.io"
 	// maxComparedPortals keeps reportSeparatePortals linear.
 	maxComparedPortals = 16
 )
@@ -36,8 +34,8 @@ func init() {
 // storage has the names of the data of one volume. Two volumes that share a name have the same data.
 type storage struct {
 	names []string
-	// formerNames are held only for reading. So they meet the writers that the ledger has under them, are erased with
-	// the volume, and make no conflict between two volumes that only share one of them.
+	// formerNames are those of release 0.3.0, and held only for reading. So they meet the writers that the ledger has under
+	// them, are erased with the volume, and make no conflict between two volumes that only share one of them.
 	formerNames []string
 	// nodePath is set if names has one name for each of several nodes.
 	nodePath string
@@ -116,22 +114,6 @@ func normalizeHost(host string) string {
 
 func formatExport(server, exportPath string) string {
 	return "nfs/" + normalizeHost(server) + path.Clean("/"+exportPath)
-}
-
-// listDriverExports returns the export that nfsDriver mounts. It reads the attributes, in any case, and not the handle.
-func listDriverExports(c *Context, source *corev1.CSIPersistentVolumeSource) []string {
-	attributes := map[string]string{}
-	for _, key := range slices.Sorted(maps.Keys(source.VolumeAttributes)) {
-		attributes[strings.ToLower(key)] = source.VolumeAttributes[key]
-	}
-	if strings.Contains(attributes["subdir"], "${") {
-		c.AddObjectGap("volumes of " + nfsDriver + " with a variable in subDir are compared only by their handles")
-		return nil
-	}
-	if attributes["server"] == "" || attributes["share"] == "" {
-		return nil
-	}
-	return []string{formatExport(attributes["server"], attributes["share"]+"/"+attributes["subdir"])}
 }
 
 func listISCSINames(c *Context, source *corev1.ISCSIPersistentVolumeSource) (names []string) {

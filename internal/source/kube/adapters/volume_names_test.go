@@ -54,9 +54,8 @@ func TestAffinityOfManyNodesHasBoundedHoldsAndAGap(t *testing.T) {
 	}
 	for index := range 65 {
 		require.NotContains(t, s.FormatCoverage(), "over 64 nodes")
-		s.RequirePut(newNode(index))
+		require.Len(t, s.MapPut(newNode(index)), 1, "a node restates no volume")
 	}
-	require.Len(t, s.MapPut(newNode(65)), 1, "a further node restates no volume")
 	require.Contains(t, s.FormatCoverage(), "the same affinity or none: acme")
 	s.RequirePut(s.newBoundVolume("globex", poolPathFields), api.RuleVolumeConflict)
 }
@@ -70,4 +69,18 @@ func TestLongExportWithManyMountsHasBoundedCost(t *testing.T) {
 	}
 	s.RequirePut(pod)
 	require.Contains(t, s.FormatCoverage(), "some objects of acme are not checked, because they exceed the limits")
+}
+
+func TestOpenBugUnerasedPathIsMissedUnderAnotherLabelAffinity(t *testing.T) {
+	const pinnedFields = `hostPath: {path: /data}, nodeAffinity: {required: {nodeSelectorTerms: [{matchFields: [{key: metadata.name, operator: In, values: [a]}]}]}}`
+	s := newScenario(t)
+	node := kubetest.NewNode("a", "64")
+	node.Labels = map[string]string{"pool": "fast"}
+	s.RequirePut(node)
+	volume := s.newBoundVolume("acme", poolPathFields)
+	s.RequirePut(volume)
+	s.RequireDelete(volume)
+	s.RequirePut(s.newBoundVolume("globex", pinnedFields))
+	s.RequirePut(s.newBoundVolume("acme", poolPathFields), api.RuleVolumeConflict)
+	t.Skip("expected failure: once the volume of globex alerts, remove its known issue")
 }

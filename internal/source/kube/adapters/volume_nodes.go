@@ -18,23 +18,19 @@ import (
 
 // This file finds the nodes on which a local or host path volume has its path. A node is named by its hostname label.
 
-// maxAffinityNodes bounds the holds of a volume whose affinity selects nodes by other labels, because each such node restates them.
+// maxAffinityNodes bounds the nodes of an affinity that selects them by other labels, because each change of one visits them all.
 const maxAffinityNodes = 64
 
 // anyLabel stands for the label of a term that requires no particular value of any.
 const anyLabel = "*"
 
-// affinityNodes has the sorted hostnames of the nodes that some terms select, unless there are too many.
-type affinityNodes struct {
-	hostnames []string
-	isTooWide bool
-}
-
 // Only the labels that an affinity selects by are indexed, and each distinct affinity is resolved once.
 var (
-	// volumeAffinities maps the hashRecord of the terms that name no node to those terms, and resolvedAffinities to their nodes.
+	// volumeAffinities maps the hashRecord of the terms that name no node to those terms, and resolvedAffinities to the
+	// sorted hostnames of their nodes. wideAffinities has those with too many instead.
 	volumeAffinities   = NewIndex[[]corev1.NodeSelectorTerm]("volume affinities")
-	resolvedAffinities = NewIndex[affinityNodes]("resolved volume affinities")
+	resolvedAffinities = NewIndex[[]string]("resolved volume affinities")
+	wideAffinities     = NewIndex[struct{}]("wide volume affinities")
 	// affinityLabels maps the findSelectingLabel of each such term to itself. The key "" of indexedLabels has each of those once.
 	affinityLabels = NewIndex[string]("labels of volume affinities")
 	indexedLabels  = NewIndex[string]("indexed node labels")
@@ -91,13 +87,13 @@ func resolveAffinity(c *Context, terms []corev1.NodeSelectorTerm) {
 					hostnames.Insert(getHostname(node))
 				}
 				if hostnames.Len() > maxAffinityNodes {
-					resolvedAffinities.Publish(c, c.Subject, affinityNodes{isTooWide: true})
+					wideAffinities.Publish(c, c.Subject, struct{}{})
 					return
 				}
 			}
 		}
 	}
-	resolvedAffinities.Publish(c, c.Subject, affinityNodes{hostnames: sets.List(hostnames)})
+	resolvedAffinities.Publish(c, c.Subject, sets.List(hostnames))
 }
 
 // isNodeRequirement reports whether requirement lists nodes.
@@ -110,7 +106,7 @@ func selectsEveryNode(term corev1.NodeSelectorTerm) bool {
 		term.MatchExpressions[0].Key == corev1.LabelHostname && term.MatchExpressions[0].Operator == corev1.NodeSelectorOpExists
 }
 
-// findLocalStorage names nodePath on each node that can mount volume.
+// findLocalStorage names nodePath on each node that volume lists, and under the terms that select nodes by other labels.
 func findLocalStorage(c *Context, volume *corev1.PersistentVolume, nodePath string) (found storage) {
 	nodePath = path.Clean("/" + nodePath)
 	affinity := volume.Spec.NodeAffinity
@@ -126,25 +122,19 @@ func findLocalStorage(c *Context, volume *corev1.PersistentVolume, nodePath stri
 			selectingTerms = append(selectingTerms, term)
 		}
 	}
+	publishCommonNodes(c, listOverlaps(c, sets.List(scopes)), nodePath)
 	if len(selectingTerms) > 0 {
 		key := hashRecord(selectingTerms)
 		volumeAffinities.Publish(c, key, selectingTerms)
-		resolved, _ := resolvedAffinities.Get(c, key)
-		scopes.Insert(resolved.hostnames...)
-		// Without a list of nodes, the affinity stands for them.
-		if scope := "affinity:" + key; len(resolved.hostnames) == 0 {
-			scopes.Insert(scope)
-		} else {
-			found.formerNames = []string{action.FormatLocalVolume(scope, nodePath)}
-		}
-		if resolved.isTooWide {
+		scopes.Insert("affinity:" + key).Insert(listCommonNodes(c, key, nodePath)...)
+		if wideAffinities.Has(c, key) {
 			c.AddObjectGap("local and hostPath volumes whose affinity selects over 64 nodes are compared only with those that have the same affinity or none")
 		}
 	}
 	for _, scope := range sets.List(scopes) {
 		found.names = append(found.names, action.FormatLocalVolume(scope, nodePath))
 	}
-	if len(found.names) > 1 {
+	if len(found.names) > 1 && len(selectingTerms) == 0 {
 		found.nodePath = nodePath
 	}
 	return found
