@@ -47,3 +47,17 @@ Being behind also adds work: in one such profile, listing the open gaps was a te
 
 Without any hedge, the p99 was already 203 to 283 ms ([10,000 clusters](many-clusters.md#what-still-stands-in-the-way-1)): the leader's collections, and 16 µs of its loop for each of 37,000 requests a second.
 A profile of one node found no large item in the streams themselves besides their system calls. The pacing alone takes 50 of the 100 ms.
+
+## Failed: pacing by the latency of a node that is behind
+
+[This patch](studies/pacing-by-latency.patch) let the batch interval follow the mean latency of the acknowledgements, up to 250 ms. That should have reduced both the batches and the hedges just when the leader is behind.
+It alternated with 84b8c6cf on a quiet host, with seeds 31 to 33, and every run was verified. It shows no gain, so it was not kept.
+
+| p99, ms | 84b8c6cf | With the patch |
+|---|---|---|
+| `many-agents` | 1,379, 475, 371 | 448, 519, 487 |
+| `many-agents-kill` | 2,018, 1,840, 2,867 | 4,393, 1,591, 2,436 |
+
+The leader's loop took 0.90 to 0.96 of a core with both, so a backlog drains slowly. On a host that withheld 0.25 to 0.44 cores it was saturated, and the p99 was 9.7 s, and 8.6 s with the kill (one run each, without the patch).
+The profile of that loop is flat. Of 11.2 s, admission took 2.2, the log's flush with its acknowledgements 2.5, the completion of steps 2.3, rounds 1.2, and dispatch 1.1. The largest single function, a comparison of strings, took 0.6.
+So what remains is to take work off that thread, by a second loop or by spreading the agents over the nodes.
