@@ -56,6 +56,8 @@ type follower struct {
 	// needsLostWindow reports that a commit was missed, perhaps at or below the last version that was sent. The next
 	// snapshot then skips a version, because the cell records a lost window only for versions between the two.
 	needsLostWindow bool
+	// isChainAbandoned reports that the next snapshot starts the epoch that follows a restore of the store.
+	isChainAbandoned bool
 }
 
 // startFollower returns a running follower that continues after the last chunk of queue.
@@ -114,7 +116,7 @@ func (f *follower) run(ctx context.Context) error {
 func (f *follower) followSource(ctx context.Context) error {
 	defer func() { f.releaseState() }()
 	if !f.isHolder() && f.cursor.Fingerprint == 0 {
-		cause := obstacleHistory
+		cause := f.getHistoryObstacle()
 		if f.cursor.SnapshotFingerprint != 0 {
 			cause = obstacleSnapshot
 		}
@@ -211,7 +213,10 @@ func (f *follower) appendSnapshot(ctx context.Context, state stream.State, versi
 	continuesEpoch := f.cursor.ContinuesEpoch
 	f.cursor.LinkedVersion, f.cursor.ContinuesEpoch = 0, false
 	f.cursor.Version, f.cursor.SnapshotVersion, f.ownVersion, f.snapshotVersion = version, version, version, version
-	f.needsLostWindow = false
+	if f.isChainAbandoned {
+		f.outbox.markRestore()
+	}
+	f.needsLostWindow, f.isChainAbandoned = false, false
 	f.options.Logger.Info("sending a snapshot", "id", action.FormatID(f.cursor.Cluster, f.cursor.Version))
 	f.options.Monitor.snapshotCount.Inc()
 	for _, gap := range state.ListCoverageGaps() {

@@ -126,3 +126,34 @@ func TestStandbyBuffersThroughOutageThatBeginsDuringSnapshot(t *testing.T) {
 		})
 	}
 }
+
+func TestStandbyBuffersTheCommitsAfterARestoreDuringAnOutage(t *testing.T) {
+	for _, doesHolderSurvive := range []bool{false, true} {
+		t.Run(fmt.Sprint("doesHolderSurvive=", doesHolderSurvive), func(t *testing.T) {
+			runFixture(t, func(t *testing.T, f *fixture) {
+				source := &unreachableSource{Source: f.store}
+				f.source.Store = source
+				holder, standby := f.startAgent(), f.startAgent()
+				backupRevision := f.requireCurrent(testCluster, 1, 0).CheckedVersion
+				// The restored history stays below the versions of the former epoch.
+				f.store.CommitUnfollowed(10_000)
+				f.requireCurrent(testCluster, 1, 0)
+				holder.isDisconnected.Store(true)
+				standby.isDisconnected.Store(true)
+				f.store.RestoreBackup(backupRevision)
+				time.Sleep(2 * outageTimeout)
+				f.committed = nil
+				expectedAlerts := f.commitOvercommitsDuringOutage()
+				holder.isDisconnected.Store(!doesHolderSurvive)
+				standby.isDisconnected.Store(false)
+				f.commitNodes(2, convergenceTime)
+				require.Equal(t, expectedAlerts, f.getRecord(testCluster+"@2").listAlertVersions())
+
+				source.isUnreachable.Store(true)
+				time.Sleep(retryInterval / 2)
+				source.isUnreachable.Store(false)
+				f.requireCurrent(testCluster+"@2", 1, 0)
+			})
+		})
+	}
+}

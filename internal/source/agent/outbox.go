@@ -38,6 +38,13 @@ type chunk struct {
 	isSnapshot bool
 	// endsLostWindow reports that it is the first part, and that the follower has missed commits before it.
 	endsLostWindow bool
+	// followsRestore reports that it is the first part of the snapshot of a restored store.
+	followsRestore bool
+}
+
+// precedesVersion reports whether the epoch that c starts would repeat the commit of version. A restored store has other commits.
+func (c *chunk) precedesVersion(version int64) bool {
+	return !c.followsRestore && c.cursor.Revision < version
 }
 
 // getLastRevision exceeds the cursor's revision if c ends within a transaction.
@@ -67,8 +74,8 @@ type outbox struct {
 	discardedCount, deliveredCount int
 	// isLastSealed keeps further additions out of the last chunk.
 	isLastSealed bool
-	// isWindowLost sets endsLostWindow of the next chunk.
-	isWindowLost bool
+	// isWindowLost sets endsLostWindow of the next chunk, and isRestored its followsRestore.
+	isWindowLost, isRestored bool
 	// retainedBytes counts the bodies of all chunks, and queuedBytes those that are not delivered.
 	retainedBytes, queuedBytes int
 	delivered                  progress
@@ -128,11 +135,18 @@ func (o *outbox) markLostWindow() {
 	o.isWindowLost = true
 }
 
+// markRestore precedes the first part of the snapshot of a restored store.
+func (o *outbox) markRestore() {
+	o.mutex.Lock()
+	defer o.mutex.Unlock()
+	o.isRestored = true
+}
+
 // openChunk returns the chunk to which the next addition belongs.
 func (o *outbox) openChunk(isSnapshot bool) *chunk {
 	if count := len(o.chunks); count == 0 || o.isLastSealed || isSnapshot || o.chunks[count-1].isSnapshot || len(o.chunks[count-1].body) >= chunkBytes {
-		o.chunks = append(o.chunks, &chunk{isSnapshot: isSnapshot, endsLostWindow: o.isWindowLost})
-		o.isLastSealed, o.isWindowLost, o.hasAdditions = false, false, true
+		o.chunks = append(o.chunks, &chunk{isSnapshot: isSnapshot, endsLostWindow: o.isWindowLost, followsRestore: o.isRestored})
+		o.isLastSealed, o.isWindowLost, o.isRestored, o.hasAdditions = false, false, false, true
 		o.changed.Broadcast()
 	}
 	return o.chunks[len(o.chunks)-1]
@@ -233,7 +247,7 @@ func (o *outbox) resetDelivery() {
 	for _, retained := range o.chunks {
 		o.retainedBytes += len(retained.body)
 	}
-	o.queuedBytes, o.isWindowLost = o.retainedBytes, false
+	o.queuedBytes, o.isWindowLost, o.isRestored = o.retainedBytes, false, false
 	// The next follower must load the cluster first, and misses commits if the store's history ends meanwhile.
 	o.provenAt = time.Time{}
 }
@@ -243,7 +257,7 @@ func (o *outbox) startsEpochBefore(epoch string, version int64) bool {
 	o.mutex.Lock()
 	defer o.mutex.Unlock()
 	index := slices.IndexFunc(o.chunks, func(next *chunk) bool { return next.cursor.Cluster != epoch })
-	return index >= 0 && o.chunks[index].cursor.Revision < version
+	return index >= 0 && o.chunks[index].precedesVersion(version)
 }
 
 // isBasedOn reports whether the chunks start at exactly position.
@@ -298,7 +312,7 @@ func (o *outbox) alignWithCursor(stored cursor) standing {
 	}
 	if len(o.chunks) > 0 && o.chunks[0].isSnapshot {
 		// The standby has started the next epoch, which would repeat the commits that the holder has sent since.
-		if stored.Version > o.chunks[0].cursor.Revision {
+		if o.chunks[0].precedesVersion(stored.Version) {
 			return standingDiverged
 		}
 		return standingAhead

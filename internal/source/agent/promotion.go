@@ -18,12 +18,16 @@ const (
 	obstacleMapping obstacle = "the holder has a mapping that this agent cannot reproduce"
 	// obstacleSnapshot is a cursor within a snapshot, which the holder is expected to finish.
 	obstacleSnapshot obstacle = "the holder is sending a snapshot"
+	// obstacleRestore is a store with another history than that of the chain, so that the next epoch must start.
+	obstacleRestore obstacle = "the store was restored or replaced"
 	// obstacleHistory is a cursor that the store cannot continue, or one that demands a snapshot.
 	obstacleHistory obstacle = "the chain cannot continue from the stored cursor"
 )
 
 // formerVersions is what a holder knows about the actions of its predecessors in the present epoch.
 type formerVersions struct {
+	// epoch is the cluster name, with its epoch, to which the versions belong.
+	epoch string
 	// foreignVersion is the highest version that another agent can have sent.
 	foreignVersion int64
 	// receivedVersion is the highest that the cell had received or a released lease named when none of them could send any more.
@@ -39,12 +43,27 @@ func (f *follower) promote(known formerVersions) { f.promotion <- known }
 func (f *follower) isHolder() bool {
 	if !f.isPromoted {
 		select {
-		case f.formerVersions = <-f.promotion:
-			f.isPromoted = true
+		case known := <-f.promotion:
+			f.acceptPromotion(known)
 		default:
 		}
 	}
 	return f.isPromoted
+}
+
+// acceptPromotion ignores the versions of an epoch that the follower has left as a standby. A restored store is behind them.
+func (f *follower) acceptPromotion(known formerVersions) {
+	if f.isPromoted = true; known.epoch == f.cursor.Cluster {
+		f.formerVersions = known
+	}
+}
+
+// getHistoryObstacle returns the cause of a snapshot that does not continue the chain.
+func (f *follower) getHistoryObstacle() obstacle {
+	if f.isChainAbandoned {
+		return obstacleRestore
+	}
+	return obstacleHistory
 }
 
 // canUseVersion reports whether a snapshot for a changed mapping may take a version of the present epoch. A holder that is cut
@@ -68,8 +87,8 @@ func (f *follower) waitForSnapshotPermission(ctx context.Context, cause obstacle
 		select {
 		case <-ctx.Done():
 			return ctx.Err()
-		case f.formerVersions = <-f.promotion:
-			f.isPromoted = true
+		case known := <-f.promotion:
+			f.acceptPromotion(known)
 			return errPromoted
 		case <-time.After(retryInterval):
 		}

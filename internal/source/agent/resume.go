@@ -60,7 +60,7 @@ func (f *follower) restoreState(ctx context.Context, connection stream.Connectio
 		}
 	}
 	// Each function above that finds the history lost clears the cursor's fingerprints.
-	isMappingChanged, cause := f.cursor.Fingerprint != 0 || f.cursor.SnapshotFingerprint != 0 && !f.isLostWindowPending(), obstacleHistory
+	isMappingChanged, cause := f.cursor.Fingerprint != 0 || f.cursor.SnapshotFingerprint != 0 && !f.isLostWindowPending(), f.getHistoryObstacle()
 	if isMappingChanged {
 		cause = obstacleMapping
 	}
@@ -241,8 +241,9 @@ func (f *follower) appendMappedSnapshot(ctx context.Context, connection stream.C
 
 // abandonChain starts the next epoch, because the store reuses its versions.
 func (f *follower) abandonChain(ctx context.Context, evidence string) error {
-	err := f.waitForSnapshotPermission(ctx, obstacleHistory)
+	err := f.waitForSnapshotPermission(ctx, obstacleRestore)
 	if err == nil {
+		f.isChainAbandoned = true
 		f.startEpoch("the store was restored or replaced: " + evidence)
 	}
 	return err

@@ -148,6 +148,7 @@ func (s *session) promoteFollower(ctx context.Context) error {
 		})
 	}
 	if err == nil {
+		known.epoch = s.startEpoch
 		s.follower.promote(known)
 	}
 	return err

@@ -5,6 +5,7 @@ package kube
 import (
 	"context"
 	"errors"
+	"log/slog"
 	"slices"
 	"time"
 
@@ -47,6 +48,7 @@ func (s Source) ReadRevision(ctx context.Context) (int64, error) { return s.Stor
 // Connect implements stream.Source.
 func (s Source) Connect(ctx context.Context) (stream.Connection, error) { return s.connect(ctx) }
 
+// connect returns nil if the cell has not supplied its inputs. After any other error, only the scope of its result is invalid.
 func (s Source) connect(ctx context.Context) (*connection, error) {
 	if s.Cell != nil {
 		inputs, err := s.Cell.fetchInputs(ctx)
@@ -56,7 +58,7 @@ func (s Source) connect(ctx context.Context) (*connection, error) {
 		s.Options.OwnCounters, s.Options.FeatureVersion = inputs.ownCounters, inputs.featureVersion
 	}
 	scope, err := s.Store.DiscoverScope(ctx, s.Options.ListKinds())
-	connected := &connection{Source: s, scope: scope, discoveredBy: s}
+	connected := &connection{Source: s, scope: scope, discoveredBy: s, discoveredScope: scope}
 	connected.discoveredFingerprint = connected.GetFingerprint()
 	return connected, err
 }
@@ -65,8 +67,9 @@ func (s Source) connect(ctx context.Context) (*connection, error) {
 type connection struct {
 	Source
 	scope commit.Scope
-	// discoveredBy has the agent's own flags, and discoveredFingerprint is that of Connect's result. WithFlags keeps both.
+	// discoveredBy has the agent's own flags, and the next two fields are those of Connect's result. WithFlags keeps all three.
 	discoveredBy          Source
+	discoveredScope       commit.Scope
 	discoveredFingerprint uint64
 }
 
@@ -86,9 +89,19 @@ func (c *connection) listKinds(isCustom bool) []*commit.Kind {
 // watchScope returns once the fingerprint has changed.
 func (c *connection) watchScope(ctx context.Context) error {
 	return wait.PollUntilContextCancel(ctx, scopeInterval, false, func(ctx context.Context) (bool, error) {
-		// Other errors are ignored, because the etcd source continues while the API server is down.
 		current, err := c.discoveredBy.connect(ctx)
-		if errors.Is(err, stream.ErrUnsupported) || (err == nil && current.GetFingerprint() != c.discoveredFingerprint) {
+		if errors.Is(err, stream.ErrUnsupported) {
+			return false, errScopeChanged
+		}
+		if current == nil || ctx.Err() != nil {
+			return false, nil
+		}
+		if err != nil {
+			// The etcd source continues while the API server is down, so only the inputs of the cell are compared.
+			slog.Warn("cannot determine the readable kinds; continuing with the former ones", "error", err)
+			current.scope = c.discoveredScope
+		}
+		if current.GetFingerprint() != c.discoveredFingerprint {
 			return false, errScopeChanged
 		}
 		return false, nil
