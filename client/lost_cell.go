@@ -30,9 +30,10 @@ type copiedCellMap struct {
 }
 
 // mayBeLostCell reports whether err can last for good. A replaced instance, and the last node of a lost cell, answer 503.
+// A proxy in front of a lost cell answers 502 or 504.
 func mayBeLostCell(err error) bool {
 	code := GetStatusCode(err)
-	return code == 0 || code == http.StatusServiceUnavailable
+	return code == 0 || code == http.StatusBadGateway || code == http.StatusServiceUnavailable || code == http.StatusGatewayTimeout
 }
 
 // refreshCellMap takes the cell that has replied at pool to a request for cluster. Once that cell is lost, only the cells that the

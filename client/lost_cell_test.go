@@ -15,6 +15,13 @@ import (
 )
 
 func TestClientOfALostCellResendsToItsSuccessorBeforeASnapshot(t *testing.T) {
+	for _, statusCode := range []int{http.StatusBadGateway, http.StatusServiceUnavailable, http.StatusGatewayTimeout} {
+		t.Run(http.StatusText(statusCode), func(t *testing.T) { requireResendToSuccessor(t, statusCode) })
+	}
+}
+
+// requireResendToSuccessor runs a client behind a proxy that answers statusCode once its cell is lost.
+func requireResendToSuccessor(t *testing.T, statusCode int) {
 	var cellMap atomic.Pointer[api.CellMap]
 	var isLost atomic.Bool
 	startCell := func(name string) (*archivingCell, string) {
@@ -22,7 +29,7 @@ func TestClientOfALostCellResendsToItsSuccessorBeforeASnapshot(t *testing.T) {
 		server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 			switch {
 			case name == "lost" && isLost.Load():
-				w.WriteHeader(http.StatusServiceUnavailable)
+				w.WriteHeader(statusCode)
 			case r.URL.Path == "/v1/cells":
 				_ = json.NewEncoder(w).Encode(cellMap.Load())
 			default:

@@ -7,7 +7,7 @@
 **Cause.** A standby that had detected a restore waited for the lease, and buffered nothing.
 
 **Fix.** After 10 s without the cell it starts the next epoch itself, as it does for a changed mapping. Two comparisons with the former epoch's versions no longer apply to such a buffer, because a restored store is behind them:
-the one that discards a buffer which would repeat commits, and the versions that former holders can have used.
+the one that discards a buffer which would repeat commits, and the versions that former holders can have used. A first attempt still ranked the buffer as behind by its last revision, which the tester's script showed.
 
 **Test.** `TestStandbyBuffersTheCommitsAfterARestoreDuringAnOutage` in `internal/source/agent`.
 

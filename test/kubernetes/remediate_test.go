@@ -125,6 +125,8 @@ func TestRemediateClearsOvercommitOfScheduler(t *testing.T) {
 func TestRemediateEvictsAnUnscheduledOffenderOfAQuota(t *testing.T) {
 	t.Parallel()
 	e := startEnvironment(t, controlplane.Options{APIServerArguments: []string{"--disable-admission-plugins=ResourceQuota"}})
+	// A warning would open its incident only after a minute.
+	e.runConfigCommand(0, "apply", "rules: {quota-exceeded: {severity: critical}}")
 	quotas, limits := e.Client.CoreV1().ResourceQuotas("acme"), corev1.ResourceList{corev1.ResourceRequestsCPU: resource.MustParse("2")}
 	quota, err := quotas.Create(t.Context(), &corev1.ResourceQuota{ObjectMeta: metav1.ObjectMeta{Name: "cpu"}, Spec: corev1.ResourceQuotaSpec{Hard: limits}}, metav1.CreateOptions{})
 	require.NoError(t, err)

@@ -3,6 +3,8 @@
 package kubernetes
 
 import (
+	"errors"
+	"fmt"
 	"syscall"
 	"testing"
 	"time"
@@ -82,4 +84,44 @@ func TestRestoreDuringAPauseOfTheAgentStartsEpoch(t *testing.T) {
 	}
 	require.NoError(t, agent.Signal(syscall.SIGCONT))
 	e.waitUntilCurrent(apiServerCluster + "@2")
+}
+
+// Without the feature gate, exact lists come from etcd, as they do once the API server has found its cache inconsistent.
+func TestCacheThatOnlyLacksAnObjectIsRefusedUntilItsAPIServerRestarts(t *testing.T) {
+	t.Parallel()
+	e := startControlPlane(t, controlplane.Options{APIServerArguments: []string{"--feature-gates=ListFromCacheSnapshot=false"}})
+	e.CreateObjects(kubetest.NewPod("acme", "first", "1"), kubetest.NewPod("acme", "second", "1"))
+	backupDirectory := e.Etcd.BackUpData()
+	e.WaitUntilReady()
+	for range 200 {
+		require.NoError(t, e.writeHole(t.Context()))
+	}
+	discoverScope := func(source *apiserver.Source) error {
+		_, err := source.DiscoverScope(t.Context(), adapters.ListKinds())
+		return err
+	}
+	early, err := apiserver.New(e.Config)
+	require.NoError(t, err)
+	require.NoError(t, discoverScope(early))
+	staleRevision := e.Etcd.ReadRevision()
+
+	e.Etcd.RestoreData(backupDirectory)
+	e.WaitUntilReady()
+	require.Less(t, e.CreateObjects(kubetest.NewPod("acme", "skipped", "1")), staleRevision)
+	for e.Etcd.ReadRevision() < staleRevision+100 {
+		require.NoError(t, e.writeHole(t.Context()))
+	}
+	var late *apiserver.Source
+	// A comparison that times out is repeated only a minute later.
+	controlplane.WaitForSuccess(t, func() error {
+		late, err = apiserver.New(e.Config)
+		require.NoError(t, err)
+		if err := discoverScope(late); !errors.Is(err, stream.ErrRevisionDecreased) {
+			return fmt.Errorf("the discovery returned %w, expected a stale cache", err)
+		}
+		return nil
+	})
+	require.NoError(t, e.writeHole(t.Context()))
+	e.RestartAPIServer()
+	controlplane.WaitForSuccess(t, func() error { return discoverScope(late) })
 }

@@ -138,8 +138,11 @@ func TestStandbyBuffersTheCommitsAfterARestoreDuringAnOutage(t *testing.T) {
 				// The restored history stays below the versions of the former epoch.
 				f.store.CommitUnfollowed(10_000)
 				f.requireCurrent(testCluster, 1, 0)
-				holder.isDisconnected.Store(true)
 				standby.isDisconnected.Store(true)
+				f.commitNodes(2, time.Second)
+				holder.isDisconnected.Store(true)
+				abandonedAlerts := []int64{f.commitOvercommit()}
+				time.Sleep(convergenceTime)
 				f.store.RestoreBackup(backupRevision)
 				time.Sleep(2 * outageTimeout)
 				f.committed = nil
@@ -147,6 +150,7 @@ func TestStandbyBuffersTheCommitsAfterARestoreDuringAnOutage(t *testing.T) {
 				holder.isDisconnected.Store(!doesHolderSurvive)
 				standby.isDisconnected.Store(false)
 				f.commitNodes(2, convergenceTime)
+				require.Equal(t, abandonedAlerts, f.getRecord(testCluster).listAlertVersions())
 				require.Equal(t, expectedAlerts, f.getRecord(testCluster+"@2").listAlertVersions())
 
 				source.isUnreachable.Store(true)

@@ -3,6 +3,7 @@ package agent
 import (
 	"context"
 	"log/slog"
+	"math"
 	"slices"
 	"sync"
 	"time"
@@ -318,6 +319,10 @@ func (o *outbox) alignWithCursor(stored cursor) standing {
 		return standingAhead
 	}
 	head := o.getHead()
+	if head.Cluster != stored.Cluster {
+		// A later epoch is ahead, although a restored store has lower revisions.
+		head.Revision = math.MaxInt64
+	}
 	if !o.hasAdditions || head.Revision < stored.Revision {
 		return standingBehind
 	}

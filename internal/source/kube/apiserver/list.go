@@ -92,15 +92,22 @@ func (s *Source) CountObjects(ctx context.Context, kind *commit.Kind, revision i
 	if err != nil {
 		return 0, fmt.Errorf("count %s at revision %d: %w", kind, revision, err)
 	}
-	switch list := page.(*metav1.PartialObjectMetadataList); {
-	case list.Continue == "":
-		return len(list.Items), nil
-	case list.RemainingItemCount != nil:
-		return len(list.Items) + int(*list.RemainingItemCount), nil
-	default:
-		// The API makes remainingItemCount optional.
+	count, isCounted := getListCount(page.(*metav1.PartialObjectMetadataList))
+	if !isCounted {
 		err = s.ListMetadata(ctx, kind, "", revision, func(metav1.Object) { count++ })
-		return count, err
+	}
+	return count, err
+}
+
+// getListCount returns the number of objects on firstPage and all later pages. The API makes that optional.
+func getListCount(firstPage *metav1.PartialObjectMetadataList) (count int, isCounted bool) {
+	switch {
+	case firstPage.Continue == "":
+		return len(firstPage.Items), true
+	case firstPage.RemainingItemCount != nil:
+		return len(firstPage.Items) + int(*firstPage.RemainingItemCount), true
+	default:
+		return 0, false
 	}
 }
 

@@ -23,6 +23,9 @@ const (
 
 func (s *Source) runProbes(ctx context.Context, kinds []*commit.Kind, watches []kindWatch, receiver commit.Receiver) error {
 	return commit.RunProbes(ctx, receiver, probeInterval, func(ctx context.Context) (int64, error) {
+		if stale := s.staleCache.Load(); stale != nil {
+			return 0, stale
+		}
 		lowestWatermark := int64(math.MaxInt64)
 		probedKinds := []*commit.Kind{commit.Pods}
 		for index, kind := range kinds {

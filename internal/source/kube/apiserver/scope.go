@@ -2,6 +2,7 @@ package apiserver
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"sync"
@@ -44,10 +45,18 @@ func (s *Source) DiscoverScope(ctx context.Context, kinds []*commit.Kind) (commi
 	if err := s.probeKinds(ctx, kinds, scope.Unreadable); err != nil {
 		return commit.Scope{}, err
 	}
-	if scope.Identity, err = s.readIdentity(ctx); err == nil {
-		s.hasDiscoveredScope.Store(true)
+	if scope.Identity, err = s.readIdentity(ctx); err != nil {
+		return commit.Scope{}, err
 	}
-	return scope, err
+	if s.isCountCheckDue() {
+		// The next comparison repeats one that fails for another cause.
+		readable := slices.DeleteFunc(kinds, func(kind *commit.Kind) bool { return !scope.IsReadable(kind) })
+		if mismatch, isStale := errors.AsType[*countMismatchError](s.compareCounts(ctx, readable)); isStale {
+			return commit.Scope{}, s.recordStaleCache(ctx, mismatch.kind, mismatch.revision)
+		}
+	}
+	s.hasDiscoveredScope.Store(true)
+	return scope, nil
 }
 
 // probeKinds adds the reasons of the unreadable kinds to reasons. It probes all kinds at once between two readings of pods, so the

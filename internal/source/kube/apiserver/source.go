@@ -9,6 +9,7 @@ import (
 	"strconv"
 	"strings"
 	"sync/atomic"
+	"time"
 
 	apierrors "k8s.io/apimachinery/pkg/api/errors"
 	metav1 "k8s.io/apimachinery/pkg/apis/meta/v1"
@@ -42,6 +43,8 @@ type Source struct {
 	backfiller   *backfill.Backfiller
 	// hasDiscoveredScope is set by the first successful DiscoverScope. From then on, the watches start the caches of a new API server.
 	hasDiscoveredScope atomic.Bool
+	// countCheckTime is the start of the last comparison of counts, or nil.
+	countCheckTime atomic.Pointer[time.Time]
 }
 
 // New returns a Source that connects with config.

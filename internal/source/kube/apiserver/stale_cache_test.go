@@ -29,6 +29,10 @@ type cacheState struct {
 	abandonedVersion int
 	// eventRevision, unless it is 0, is that of the only event in the cache's history.
 	eventRevision int
+	// compactedRevision is the newest revision that etcd has compacted.
+	compactedRevision int
+	// isCacheEmpty makes a consistent list lack the object.
+	isCacheEmpty bool
 }
 
 func (c *cacheState) ServeHTTP(w http.ResponseWriter, r *http.Request) {
@@ -46,6 +50,10 @@ func (c *cacheState) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	case query.Has("watch") && revision < c.eventRevision:
 		fmt.Fprintf(w, `{"type":"MODIFIED","object":{"apiVersion":"v1","kind":"Pod","metadata":{"name":"a","uid":"a","resourceVersion":"%d"}}}`, c.eventRevision)
 	case query.Has("watch"):
+	case c.isCacheEmpty && revision == 0 && !query.Has("fieldSelector"):
+		fmt.Fprintf(w, `{"apiVersion":"v1","kind":"PodList","metadata":{"resourceVersion":"%d"}}`, c.cacheRevision)
+	case revision != 0 && revision <= c.compactedRevision:
+		writeStatus(w, http.StatusGone, "compacted")
 	case c.abandonedVersion != 0 && !query.Has("fieldSelector"):
 		abandoned := fmt.Sprintf(`"items":[{"metadata":{"name":"abandoned","resourceVersion":"%d"}},`, c.abandonedVersion)
 		fmt.Fprint(w, strings.Replace(fmt.Sprintf(listFormat, c.cacheRevision, c.cachedVersion), `"items":[`, abandoned, 1))
