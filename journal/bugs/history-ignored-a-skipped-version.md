@@ -11,3 +11,6 @@
 **Still open.** A reader of the archive would have to read every later index to find such a fault (`TestOpenBugArchiveIgnoresAVersionThatIsFoundSkippedLater`).
 
 **Tests.** `TestSkippedVersionIsNotCheckedUntilASnapshot`, `TestSkippedVersionOfAnEarlierIndexIsDatedByItsPeriod`.
+
+**After gap timeouts.** Stale answers were suspected there too. Three random histories with lost actions, timeouts of 2 s and snapshots gave 1,050 answers of a real node, for the present, by time and by version.
+Of those, 734 differed from the truth. Each had a warning, and each holder that should not have been listed was `uncertain`.

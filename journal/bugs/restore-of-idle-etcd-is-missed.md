@@ -13,6 +13,9 @@
 **A regression,** found by an independent tester (a model). After Leases had moved to a second etcd, no agent resumed, because that etcd lacked the digest's revision. The agent now checks the revision sequence before each read (`TestLeasesOfAnotherStoreHaveNoDigest`).
 
 **Remaining.** Without the permission, or if the restored etcd has compacted the digest's revision too, nothing that the agent can read differs between the histories.
+For a compacted difference no fix exists. Let the agent stop at revision r. In one history etcd then runs on and compacts r-1. In the other it is restored, creates and deletes a pod, reaches r with equal objects, and compacts r-1.
+A compaction leaves only the objects at r and the later commits, which are equal. So an agent that starts an epoch in the second history also pages in the first, which is an ordinary restart in an idle cluster.
+An uncompacted object of a custom kind could be found by a second watch of that kind. That was not built, because such a watch can mark the kind as failed.
 
 **Test.** `TestLeasesShowARestoreWhoseDifferenceIsCompacted` in `internal/source/agent`, and `TestLeasesShowTheRestartOfAnIdleAPIServer` in `internal/source/kube/apiserver`.
 
