@@ -46,7 +46,7 @@ const (
 	pathDescendant
 	// unmatchedPaths are those that no rule of the hostname matches, which a default backend gets. Its path is empty.
 	unmatchedPaths
-	// dottedPrefix is a pathPrefix with anyCharacter.
+	// dottedPrefix is a pathPrefix that other texts match too: through anyCharacter, or in an Ingress through the case of a letter.
 	dottedPrefix
 )
 

@@ -10,6 +10,9 @@ import (
 	"github.com/to-harbor/plimsoll/internal/source/kube/commit"
 )
 
+// kongPatternPrefix precedes a regular expression in a path for Kong.
+const kongPatternPrefix = "/~"
+
 var (
 	// textControllers are parts of the names of controllers that read a path as a regular expression only if an annotation
 	// with one of patternAnnotations says so.
@@ -87,12 +90,26 @@ func listIngressPaths(c *Context, class ingressClass, rule *networkingv1.Ingress
 		case networkingv1.PathTypePrefix:
 			paths = append(paths, newPathMatch(path.Path, pathPrefix))
 		default:
-			matches := listPatternMatches(c, path.Path)
-			if len(matches) > 1 && class.hasController(textControllers) && !patternHostnames.Has(c, FormatKey(class.name, rule.Host)) {
-				matches = matches[:1]
-			}
-			paths = append(paths, matches...)
+			paths = append(paths, listSpecificMatches(c, class, rule.Host, path.Path)...)
 		}
 	}
 	return paths
+}
+
+// listSpecificMatches is listPatternMatches for a path of the type ImplementationSpecific.
+func listSpecificMatches(c *Context, class ingressClass, hostname, path string) []pathMatch {
+	if !c.Options.FeatureVersion.Has(feature.DottedPaths) {
+		return listPatternMatches(c, path)
+	}
+	if strings.Contains(class.controller, "kong") {
+		path = strings.TrimPrefix(path, kongPatternPrefix)
+	}
+	matches := listPatternMatches(c, path)
+	if text := matches[0].path; len(matches) == 1 && text != strings.ToLower(text) && strings.Contains(class.controller, "nginx") {
+		matches = append(matches, pathMatch{text, dottedPrefix})
+	}
+	if len(matches) > 1 && class.hasController(textControllers) && !patternHostnames.Has(c, FormatKey(class.name, hostname)) {
+		return matches[:1]
+	}
+	return matches
 }

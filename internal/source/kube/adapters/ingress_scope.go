@@ -2,6 +2,7 @@ package adapters
 
 import (
 	"cmp"
+	"fmt"
 	"slices"
 	"strings"
 
@@ -15,6 +16,7 @@ import (
 // The function of an Ingress reads nothing that another Ingress's status changes, or one tenant could have all evaluated again.
 
 const (
+	ingressScopePrefix     = "ingress/"
 	ingressClassAnnotation = "kubernetes.io/ingress.class"
 	// awsController gives each Ingress its own load balancer, unless awsGroupAnnotation joins several.
 	awsController        = "ingress.k8s.aws/alb"
@@ -111,6 +113,8 @@ type ingressStatus struct {
 	addresses []string
 	// isStale reports that it got them in another class. A controller leaves the status of an Ingress that it no longer serves.
 	isStale bool
+	// isTruncated reports that it has more than maxIngressAddresses.
+	isTruncated bool
 }
 
 func (s ingressStatus) isKnown() bool { return len(s.addresses) > 0 && !s.isStale }
@@ -134,7 +138,7 @@ func publishIngressStatus(c *Context, ingress *networkingv1.Ingress, class ingre
 	}
 	slices.Sort(addresses)
 	addresses = slices.Compact(addresses)
-	status := ingressStatus{addresses: addresses[:min(len(addresses), maxIngressAddresses)]}
+	status := ingressStatus{addresses: addresses[:min(len(addresses), maxIngressAddresses)], isTruncated: len(addresses) > maxIngressAddresses}
 	// A change of the default class is no move, and would need a retained value for each Ingress.
 	statedClass := hashRecord(getStatedClass(ingress))
 	status.isStale = keepFirstValue(c, addressedClasses, FormatKey(string(ingress.UID), hashRecord(status.addresses)), statedClass) != statedClass
@@ -146,7 +150,7 @@ func publishIngressStatus(c *Context, ingress *networkingv1.Ingress, class ingre
 
 // listIngressScopes returns the sets of Ingresses with which ingress competes. It sets the proxies of own.
 func listIngressScopes(c *Context, ingress *networkingv1.Ingress, class ingressClass, status ingressStatus, own *claimant) (scopes []routeScope) {
-	wholeClass, group := routeScope{name: "ingress/" + class.name, hasDeepWildcards: class.isAWS()}, ingress.Annotations[awsGroupAnnotation]
+	wholeClass, group := routeScope{name: ingressScopePrefix + class.name, hasDeepWildcards: class.isAWS()}, ingress.Annotations[awsGroupAnnotation]
 	isAWS := class.isAWS() && !class.isGKE()
 	if isAWS && group != "" {
 		scopes = append(scopes, routeScope{name: "ingress-group/" + group, hasDeepWildcards: true})
@@ -164,7 +168,7 @@ func listIngressScopes(c *Context, ingress *networkingv1.Ingress, class ingressC
 	case len(scopes) > 0 && !class.hasParameters: // The parameters of a class take precedence over the annotation.
 		return scopes
 	case !isDedicated && class.hasController(sharedProxies):
-		if status.isKnown() {
+		if status.isKnown() && !status.isTruncated {
 			own.proxies = joinValues(status.addresses, ",")
 		}
 		return []routeScope{wholeClass}
@@ -173,6 +177,9 @@ func listIngressScopes(c *Context, ingress *networkingv1.Ingress, class ingressC
 		scopes = append(scopes, routeScope{name: wholeClass.name, awaitedClass: ShortenName(class.name)})
 	case class.controller == ciliumController && ingress.Annotations[ciliumModeAnnotation] == "shared":
 		scopes = append(scopes, wholeClass)
+	}
+	if status.isTruncated {
+		c.AddExampleGap(fmt.Sprintf("traffic-capture compares only the first %d addresses of an Ingress; classes", maxIngressAddresses), ShortenName(class.name))
 	}
 	for _, address := range status.addresses {
 		scopes = append(scopes, routeScope{name: wholeClass.name, listener: address, hasDeepWildcards: wholeClass.hasDeepWildcards})

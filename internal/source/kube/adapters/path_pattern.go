@@ -3,6 +3,7 @@ package adapters
 import (
 	"slices"
 	"strings"
+	"unicode"
 
 	"github.com/to-harbor/plimsoll/action"
 	"github.com/to-harbor/plimsoll/internal/base/feature"
@@ -157,7 +158,11 @@ func (m *comparedMatch) isCapturedBy(other *comparedMatch) bool {
 	if len(shorter.path) > len(longer.path) {
 		shorter, longer = longer, shorter
 	}
-	isEqual := func(a, b byte) bool { return a == b || a == anyCharacter || b == anyCharacter }
+	// ingress-nginx ignores the case in a regular expression.
+	ignoresCase := strings.HasPrefix(m.match.scope.name, ingressScopePrefix)
+	isEqual := func(a, b byte) bool {
+		return a == b || a == anyCharacter || b == anyCharacter || ignoresCase && unicode.ToLower(rune(a)) == unicode.ToLower(rune(b))
+	}
 	if length := len(shorter.path); length < len(longer.path) && (shorter.matchType == exactPath || !isEqual(longer.path[length], '/')) {
 		return false
 	}
