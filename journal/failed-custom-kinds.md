@@ -25,3 +25,5 @@ A kind recovers when it can be listed at the revision that the other kinds have 
 The aim was a gap within 2 s. With such a silent cache the next alert took 9.8 to 10.6 s in six runs on a busy machine: 2.5 s for the stall, 3 s for the list, 1 s until the agent connects again, a load, and a bookmark.
 Shorter timeouts would make a gap of a slow webhook. The start and the end of a gap each cost a load of the cluster.
 The other kinds cannot continue meanwhile, because any hole may be a commit of the silent kind. `TestOpenBugHungConversionWebhookDelaysOtherKinds` is the expected failure.
+
+Connecting again at once after the failure gave 9.4 to 9.9 s in three runs on a busy machine, and was not kept. The two timeouts alone exceed the promised 5 s, so a fix must shorten them and also drop the kind without a load.
