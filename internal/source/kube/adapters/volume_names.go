@@ -95,9 +95,12 @@ func findCanonicalStorage(c *Context, volume *corev1.PersistentVolume, spelledNa
 			names = append(names, "gce/"+zone+"/"+source.GCEPersistentDisk.PDName)
 		}
 	case source.FC != nil:
-		for _, id := range slices.Concat(source.FC.TargetWWNs, source.FC.WWIDs) {
-			// The kubelet looks a WWID up with underscores for its spaces.
-			names = append(names, fmt.Sprintf("fc/%s/%d", strings.ToLower(strings.ReplaceAll(id, " ", "_")), ptr.Deref(source.FC.Lun, 0)))
+		for _, port := range source.FC.TargetWWNs {
+			names = append(names, fmt.Sprintf("fc/%s/%d", strings.ToLower(port), ptr.Deref(source.FC.Lun, 0)))
+		}
+		// The kubelet looks a WWID up with underscores for its spaces, and without the LUN.
+		for _, id := range source.FC.WWIDs {
+			names = append(names, "fc/"+strings.ToLower(strings.ReplaceAll(id, " ", "_"))+"/0")
 		}
 	}
 	slices.Sort(names)

@@ -84,3 +84,14 @@ func TestOpenBugUnerasedPathIsMissedUnderAnotherLabelAffinity(t *testing.T) {
 	s.RequirePut(s.newBoundVolume("acme", poolPathFields), api.RuleVolumeConflict)
 	t.Skip("expected failure: once the volume of globex alerts, remove its known issue")
 }
+
+func TestOpenBugUpgradeRepeatsAVolumeConflictUnderItsNewNames(t *testing.T) {
+	const specFields = `fc: {targetWWNs: [w1, w2], lun: 1}`
+	s := newScenario(t, selectRelease030)
+	s.RequirePut(s.newBoundVolume("acme", specFields))
+	s.RequirePut(s.newBoundVolume("globex", specFields), api.RuleVolumeConflict)
+	s.RequireSnapshot()
+	s.Mapper = loadMapper(t, s.Store, s.Mapper.GetHistory())
+	s.RequireSnapshot(api.RuleVolumeConflict)
+	t.Skip("expected failure: once the last snapshot is safe, remove its known issue")
+}
