@@ -14,7 +14,7 @@
 | Shorter steps for a ledger with many tenants | Not built: one transaction can add the tenants within the step. |
 | Also at most 4,000 tenants for one subject | Chosen. The same run: 4.6 s and 1.6 GiB, against 2.3 s and 1.1 GiB for 0.3.0. The worst case, 15,000 binds that each change a list of 4,000: 6.1 s and 1.8 GiB, against 2.4 s and 1.0 GiB. Each is one run on a loaded machine. |
 
-**Fix.** The views give every name, and one function bounds an alert's lists. From feature version 4 it truncates them only for such a subject, or beyond 4 MiB, which keeps a result within one entry of the control log. `complete_lists` tells a complete list of 1,000 names from a truncated one. Findings are never truncated. A device with 1,000 holds caches its tenants, so many conflicts on it stay linear.
+**Fix.** The views give every name, and one function bounds an alert's lists. From feature version 4 it truncates them only for such a subject, or beyond [1 MiB](large-alert-blocked-a-move.md). `complete_lists` tells a complete list of 1,000 names from a truncated one. Findings are never truncated. A device with 1,000 holds caches its tenants, so many conflicts on it stay linear.
 
 **Tests.** `TestAlertListsExactlyItsTenantsAndNodes`, `TestAlertsOfOneSubjectHaveBoundedLists` and `TestDeviceConflictFollowsTheTenantsOfManyHolds` in `internal/engine/ledger`, `TestIncidentKeepsAllItsNodesAndTenants` in `internal/alerting/incident`, and `TestTenantFiltersAreExactForAnAlertWithManyTenants` and `TestLargeStormMatchesOnlyItsNodes` in `internal/cell/server`.
 

@@ -2,16 +2,26 @@ package report
 
 import (
 	"slices"
+	"strings"
 
 	"github.com/to-harbor/plimsoll/api"
 )
 
-// maxListBytes bounds the lists of tenants and nodes of one alert, which must fit in one entry of the control log.
-// A name counts with nameOverheadBytes, as in JSON.
-const (
-	maxListBytes      = 4 << 20
-	nameOverheadBytes = 3
-)
+// maxListBytes bounds the JSON of the lists of tenants and nodes of one alert. A move and a drain copy the alert in one command
+// of the control log, which has at most 2 MiB, and can have 512 KiB of other alerts.
+const maxListBytes = 1 << 20
+
+// countJSONBytes returns at least the size of name in a JSON array.
+func countJSONBytes(name string) int {
+	const delimiterBytes, escapeBytes = len(`"",`), len(`\u0000`)
+	byteCount := delimiterBytes + len(name)
+	for _, character := range name {
+		if character < ' ' || strings.ContainsRune("\"\\<>&\u2028\u2029\ufffd", character) {
+			byteCount += escapeBytes - 1
+		}
+	}
+	return byteCount
+}
 
 // visitLists visits each list of tenants and nodes, with the length that it has if it is truncated.
 func (a *Activation) visitLists(visit func(list *[]string, truncatedLength int)) {
@@ -33,7 +43,7 @@ func (a *Activation) boundLists(allowsLongLists bool) {
 	a.visitLists(func(list *[]string, truncatedLength int) {
 		if len(*list) >= truncatedLength {
 			for _, name := range *list {
-				byteCount += len(name) + nameOverheadBytes
+				byteCount += countJSONBytes(name)
 			}
 		}
 	})
