@@ -32,21 +32,26 @@ All appeared within the first 1,400 sets. Each has a script in `dialects.txt`.
 Reading the sources for the harness showed four more, which were fixed before the generator reached them: policies that Cilium rejects as a whole, an empty list of peers beside another list,
 the namespace that Cilium overwrites in a subject, and the name by which Calico orders a NetworkPolicy. Calico's older releases prefix that name, so at the order 1,000 exactly they can differ.
 
-One disagreement is specified, and the test counts it separately: a sender whose egress reaches namespaces without naming a label is open to all, even if its ports miss those that the receiver admits.
-Exact ports there need a grant from each such sender to every receiver, which is quadratic. The test accepts it only if the oracle says that the receiver admits the sender, and that the sender reaches a namespace which no policy names.
+The first generators drew only valid policies and ordinary labels, and the Cilium program lacked the label filter. So 100,000 sets agreed while [ignored labels](bugs/cilium-ignored-labels.md) and [discarded policies](bugs/discarded-policies.md) counted as protection.
+They now draw those, reserved keys, and Calico's address forms and invalid selectors. That run found one more error, after 5,860 sets: a Calico tier that does not exist follows even those without an order.
 
-Not generated: named ports, port 53, IPv6, blocks that cover a part of the pod range, equal priorities, services, and Calico's substring operators.
+The test also tolerated alerts for a sender whose egress names no label of a namespace: 3,167 pairs under Cilium. It [no longer does](bugs/open-sender-ignored-ports.md).
+
+Calico's oracle is still a model, and its invalid input was added by the author of the adapter's validation, so the two can share a misreading. That validation also agreed with the 100 valid and 26 invalid selectors of Calico 3.32.4's parser tests, in one run.
+
+Not generated: named ports, port 53, pods with IPv6, blocks that cover a part of the pod range, equal priorities, services, and Calico's substring operators.
 
 ## Results
 
 After the fixes there is no disagreement. The table counts ordered pairs of tenants by their outcome.
 
-| Oracle | Sets | Isolated | Exposed | Unprotected | Open sender |
-|---|---|---|---|---|---|
-| Cilium 1.20.6 | 100,000 | 427,202 | 112,178 | 57,453 | 3,167 |
-| netpol-analyzer 1.4.4 | 2,000 | 8,280 | 2,397 | 1,251 | 72 |
-| Model of Calico | 4,000 | 17,859 | 3,376 | 2,653 | 112 |
-| The same, with a tenant that has two namespaces | 4,000 | 8,961 | 1,829 | 1,161 | 49 |
+| Oracle | Sets | Isolated | Exposed | Unprotected |
+|---|---|---|---|---|
+| Cilium 1.20.6 | 100,000 | 436,364 | 96,950 | 66,686 |
+| netpol-analyzer 1.4.4, with admin policies | 100,000 | 416,791 | 120,641 | 62,568 |
+| The same, with address blocks under Cilium | 2,000 | 7,763 | 2,664 | 1,573 |
+| Model of Calico | 100,000 | 451,219 | 77,685 | 71,096 |
+| The same, with a tenant that has two namespaces | 2,000 | 4,584 | 814 | 602 |
 
 `make bench-policies` adds one NetworkPolicy to 5,000 namespaces with 20,000 policies. These are the medians of five changes, in three runs on a busy machine of 32 cores.
 

@@ -9,3 +9,4 @@
   - With 64 exact groups, senders that differ only in their pods' labels would fill them. So 32 are exact, and the rest compare ports.
 - **Test:** `testdata/scripts/limited-senders.txt`, `TestManyLimitedSendersAreComparedByPort`, the oracles; open: `TestOpenBugSenderBeyondTheGroupsUsesEveryPort`.
 - **Cost:** A receiver spends at most a quarter of its ordinary limit on the groups, and takes the rest to connect. Where all other senders are confined or limited, a change of one evaluates the policies that admit everyone again, as that of a confined one does.
+  `BenchmarkPolicyCommit`, which has no limited sender, took 0.13 to 0.16 ms for one policy before and 0.15 to 0.16 ms after, with equal allocations. One namespace took 0.7 to 1.1 ms and 1.0 to 1.9 ms, with 2 more allocations. Those are three alternating runs of 4 commits on an overloaded machine.
