@@ -34,8 +34,6 @@ type connectionPool struct {
 	hasPings     atomic.Bool
 	isSilent     atomic.Bool
 	silenceTimer *time.Timer
-	// connectionCount is the number of connections that have been opened.
-	connectionCount atomic.Int64
 }
 
 // monitoredConnection restarts the silenceTimer of its pool whenever it receives data.
@@ -68,7 +66,6 @@ func newConnectionPool(config *rest.Config, reportSilence func()) (*connectionPo
 		if err != nil {
 			return nil, err
 		}
-		pool.connectionCount.Add(1)
 		return monitoredConnection{connection, pool}, nil
 	})
 	// client-go shares a transport between equal configurations, unless they have a dialer.

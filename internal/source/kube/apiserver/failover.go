@@ -58,10 +58,6 @@ func (t *failoverTransport) recordFailure(requestContext context.Context) {
 	}
 }
 
-func (t *failoverTransport) countConnections() int64 {
-	return t.pools[0].connectionCount.Load() + t.pools[1].connectionCount.Load()
-}
-
 func (t *failoverTransport) checkSilence() {
 	if t.pools[t.activeIndex.Load()].isSilent.Load() {
 		t.checkConnections()

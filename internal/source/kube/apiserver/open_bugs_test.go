@@ -12,6 +12,7 @@ import (
 	"k8s.io/client-go/rest"
 
 	"github.com/to-harbor/plimsoll/internal/source/kube/commit"
+	"github.com/to-harbor/plimsoll/internal/source/stream"
 )
 
 // TestOpenBugStaleCacheThatOnlyLacksObjectsIsTrusted is an expected failure. The cache skipped the creation of the only pod,
@@ -33,6 +34,19 @@ func TestOpenBugStaleCacheThatOnlyLacksObjectsIsTrusted(t *testing.T) {
 	require.NotNil(t, stored)
 	require.NoError(t, source.ListObjects(t.Context(), commit.Pods, 400, func(commit.Object) { t.Error("the bug is fixed") }), "the bug is fixed")
 	t.Skip("expected failure: the list lacks an object of etcd")
+}
+
+// TestOpenBugRestartWithoutEventsIsMissed is an expected failure. The stale server started at revision 300, and its successor at 250.
+// The agent sees no event of a Lease either.
+func TestOpenBugRestartWithoutEventsIsMissed(t *testing.T) {
+	source, state := startCacheServer(t, &cacheState{cacheRevision: 350, etcdRevision: 200, oldestRevision: 300})
+	_, err := source.ReadRevision(t.Context())
+	require.ErrorIs(t, err, stream.ErrRevisionDecreased)
+
+	state.Store(&cacheState{cacheRevision: 400, etcdRevision: 400, oldestRevision: 250})
+	_, err = source.DiscoverScope(t.Context(), []*commit.Kind{commit.Pods})
+	require.ErrorIs(t, err, stream.ErrRevisionDecreased, "the bug is fixed")
+	t.Skip("expected failure: the agent stays stopped")
 }
 
 // TestOpenBugHungConversionWebhookDelaysOtherKinds is an expected failure. The watches of widgets are silent, and their lists hang.

@@ -33,23 +33,12 @@ func (s *Source) verifyCacheRebuilt(ctx context.Context, kinds []*commit.Kind) e
 		return err
 	}
 	kinds = slices.DeleteFunc(slices.Clone(kinds), func(kind *commit.Kind) bool { return kind.IsCustom })
-	if revision >= stale.revision && s.hasHistoryBefore(ctx, kinds, stale.rebuiltRevision) && !s.hasRestoredHistory(ctx, kinds, stale) &&
-		!s.isStaleHistoryObsolete(ctx, kinds, stale) {
+	if revision >= stale.revision && s.hasHistoryBefore(ctx, kinds, stale.rebuiltRevision) && !s.hasRestoredHistory(ctx, kinds, stale) {
 		return stale
 	}
 	s.staleCache.CompareAndSwap(stale, nil)
 	s.countCheckTime.Store(nil) // Another API server can be stale too.
 	return nil
-}
-
-// isStaleHistoryObsolete covers a restart that no event shows. Once etcd has compacted the stale revision, no agent reads the
-// history before it. The cache of a new connection then needs only the comparisons of a new agent.
-func (s *Source) isStaleHistoryObsolete(ctx context.Context, kinds []*commit.Kind, stale *staleCacheError) bool {
-	if s.transport.countConnections() <= stale.connectionCount {
-		return false
-	}
-	_, err := s.listStoredObject(ctx, stale.kind, getProbeNamespace(stale.kind), probeNamespace, stale.revision)
-	return isExpired(err) && s.compareCounts(ctx, kinds) == nil
 }
 
 // hasHistoryBefore reports whether the cache of any kind may have history before revision. A busy kind loses that without a restart.

@@ -42,8 +42,6 @@ type staleCacheError struct {
 	restoredRevision int64
 	// abandonedRevisions maps a *commit.Kind to the revision of an event after restoredRevision that a cache had and etcd has not.
 	abandonedRevisions sync.Map
-	// connectionCount is the result of failoverTransport.countConnections at the detection.
-	connectionCount int64
 }
 
 func (e *staleCacheError) Error() string {
@@ -55,12 +53,10 @@ func (e *staleCacheError) Unwrap() error { return stream.ErrRevisionDecreased }
 
 func (s *Source) recordStaleCache(ctx context.Context, kind *commit.Kind, revision int64) error {
 	// Concurrent callers of DiscoverScope must fail during the search too.
-	connectionCount := s.transport.countConnections()
-	s.staleCache.Store(&staleCacheError{kind: kind, revision: revision, rebuiltRevision: revision, restoredRevision: revision, connectionCount: connectionCount})
+	s.staleCache.Store(&staleCacheError{kind: kind, revision: revision, rebuiltRevision: revision, restoredRevision: revision})
 	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), commit.ContactTimeout+watchDeadline)
 	defer cancel()
-	stale := &staleCacheError{kind: kind, revision: revision, rebuiltRevision: revision, connectionCount: connectionCount}
-	stale.restoredRevision = s.findStoreRevision(ctx, kind, revision)
+	stale := &staleCacheError{kind: kind, revision: revision, rebuiltRevision: revision, restoredRevision: s.findStoreRevision(ctx, kind, revision)}
 	// No later cache has history before restoredRevision. A kind that is rarely written has its history since the start of the API server.
 	for _, probed := range []*commit.Kind{commit.PriorityClasses, commit.Namespaces} {
 		if stale.restoredRevision == 1 || stale.restoredRevision == stale.rebuiltRevision {
