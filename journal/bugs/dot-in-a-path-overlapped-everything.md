@@ -7,3 +7,4 @@
 - **Regression:** An independent tester (a model) showed that `/LOGI.` no longer overlapped `/login`, although ingress-nginx ignores the case. The comparison now does too. A lowercase expression without a dot is still compared only as text.
 - **Test:** `TestDottedPathsConflictExactlyIfARequestMatchesBoth` against package `regexp`, the scripts of `ingresses.txt`, and the case `acme-solver-path-overlaps-no-other-prefix`.
 - **Cost:** Needs feature version 4. Each match has one more index entry, and a change under a hostname with such a path lists all paths of that hostname.
+  `BenchmarkRouteCommit` with 5,000 tenants, three alternating runs on a busy machine: a new hostname took 19 to 30 µs before and 23 to 32 µs after, and the first wildcard 109 to 142 ms before and 139 to 165 ms after.
