@@ -6,8 +6,10 @@
 
 **Options.** Keeping a silenced cluster at home fails for a pinned one. A handover at the assignment would add a second cell's commit to the first acknowledgement.
 
-**Fix.** A silence of a cluster without an owner assigns it first, and is then redirected like any other.
+**Fix.** A silence of an expected cluster without an owner assigns it first, and is then redirected like any other.
+
+**First attempt.** It assigned every name. A tester showed that a mistyped one then had a record for good, and paged `cluster-unchecked` after a failover. So the bug stays open for a cluster that is not expected (`TestOpenBugSilenceOfAnUnexpectedClusterGivesItNoOwner`).
 
 **Test.** `TestSilenceOfANewClusterIsInTheCellThatGetsTheCluster`.
 
-**Cost.** Such a silence needs the directory, and a mistyped name leaves a record there.
+**Cost.** Such a silence needs the directory.

@@ -187,8 +187,9 @@ func (s *Server) putSilence(w http.ResponseWriter, r *http.Request) error {
 		return err
 	}
 	if request.Cluster != "" {
-		// Only a move takes silences along, so a new cluster gets its owner first.
-		if s.options.Ownership.CanAssign(request.Cluster) {
+		// Only a move takes silences along, so an expected cluster gets its owner first. Any other name can be mistyped,
+		// and its record would page after a failover.
+		if slices.Contains(s.node.Config().ExpectedClusters, request.Cluster) && s.options.Ownership.CanAssign(request.Cluster) {
 			if err := s.assignments.AssignClusters(r.Context(), []string{request.Cluster}); err != nil {
 				return err
 			}

@@ -2,7 +2,6 @@ package server
 
 import (
 	"errors"
-	"fmt"
 	"net/http"
 	"net/http/httptest"
 	"testing"
@@ -12,6 +11,7 @@ import (
 
 	"github.com/to-harbor/plimsoll/api"
 	"github.com/to-harbor/plimsoll/client"
+	"github.com/to-harbor/plimsoll/internal/config"
 	"github.com/to-harbor/plimsoll/internal/fleet"
 )
 
@@ -34,7 +34,9 @@ func TestCellThatLacksALaterCellEndsTheFeedOfTheFleet(t *testing.T) {
 }
 
 func TestSilenceOfANewClusterIsInTheCellThatGetsTheCluster(t *testing.T) {
-	cells := startDefaultCells(t, 2)
+	cells, names := startDefaultCells(t, 2), []string{"eu-0", "eu-1", "eu-2", "eu-3", "eu-4", "eu-5", "eu-6", "eu-7"}
+	require.NoError(t, cells[0].applyConfig(t, config.Config{ExpectedClusters: names}, true))
+	reconcileCells(t, cells...)
 	// A cell that has missed an assignment redirects back, until its next synchronization.
 	retryCall := func(call func() error) {
 		require.EventuallyWithT(t, func(collect *assert.CollectT) {
@@ -42,8 +44,7 @@ func TestSilenceOfANewClusterIsInTheCellThatGetsTheCluster(t *testing.T) {
 			require.NoError(collect, errors.Join(err, cells[1].handler.mover.Reconcile(t.Context())))
 		}, waitTimeout, pollInterval)
 	}
-	for index := range 8 {
-		name := fmt.Sprint("eu-", index)
+	for _, name := range names {
 		retryCall(func() error {
 			_, err := cells[0].client.AddSilence(t.Context(), api.SilenceRequest{IncidentFilter: api.IncidentFilter{Cluster: name}, Duration: "1h", Comment: "attaching"})
 			return err
@@ -54,4 +55,12 @@ func TestSilenceOfANewClusterIsInTheCellThatGetsTheCluster(t *testing.T) {
 		owner := map[string]*testServer{"c1": cells[0], "c2": cells[1]}[cells[0].handler.options.Ownership.Index().FindMove(name).To]
 		requireReply(t, owner.sendRequest("GET /v1/silences", nil), http.StatusOK, name)
 	}
+}
+
+// The name may be mistyped, so it gets no record. Its silence then stays in the home cell, whichever cell gets the cluster.
+func TestOpenBugSilenceOfAnUnexpectedClusterGivesItNoOwner(t *testing.T) {
+	home := startCells(t, 2)[0]
+	requireReply(t, home.sendWrite("PUT /v1/silences/s", `{"cluster":"eu-1","duration":"1h","comment":"attaching"}`), http.StatusOK, "eu-1")
+	require.Zero(t, home.handler.options.Ownership.Index().FindMove("eu-1"))
+	t.Skip("expected failure")
 }
