@@ -97,6 +97,7 @@ var (
 func init() {
 	register(Adapter{Name: "egress rules", Gate: orderedPoliciesGate, Handlers: []Handler{
 		OnFirstValue(senderQueries, answerSenderQuery),
+		OnFirstValue(portQueries, answerPortQuery),
 		OnObject(commit.Namespaces, publishSender),
 		OnCluster(publishListableSenders),
 		onNamespaceKey(OnFirstValue(egressNamespaces, evaluateEgress), nil),
@@ -127,14 +128,19 @@ func (q senderQuery) formatKey() string {
 }
 
 func querySenders(c *Context, query senderQuery) senderSummary {
+	summary, _ := senderSummaries.Get(c, publishSenderQuery(c, query))
+	return summary
+}
+
+// publishSenderQuery returns the key of the answer.
+func publishSenderQuery(c *Context, query senderQuery) string {
 	// The answer to a selector without a required label scans all namespaces. The queries of pods are few, and shared.
 	if c.Kind != commit.Pods && !isUnconstrained(query.selector) && slices.Contains(listSelectorKeys(c.Options, query.selector), "") {
 		c.chargeSize(8 * bodyUnits)
 	}
 	key := query.formatKey()
 	senderQueries.Publish(c, key, query)
-	summary, _ := senderSummaries.Get(c, key)
-	return summary
+	return key
 }
 
 func answerSenderQuery(c *Context, query senderQuery) {
@@ -344,7 +350,11 @@ func listOpenSenders(c *Context, filter *senderFilter, selector action.Selector)
 	if !mayHaveConfinedSenders(c, query) {
 		return nil, false
 	}
-	owner, summary := getOwner(c, namespace), querySenders(c, query)
+	getSummary := querySenders
+	if c.Options.FeatureVersion.Has(feature.LimitedSenders) {
+		getSummary = filter.querySenders
+	}
+	owner, summary := getOwner(c, namespace), getSummary(c, query)
 	if owner == "" {
 		return nil, false
 	}

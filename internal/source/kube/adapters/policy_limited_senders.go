@@ -45,14 +45,17 @@ func publishSendLimits(c *Context, namespace string, open reachability.Region) (
 	for _, region := range []reachability.Region{open, open.ProjectPorts(c)} {
 		if region.ComputeCost() <= maxLimitCost && !region.HasUnconstrainedBox() {
 			c.chargeSize(4 * region.ComputeCost())
-			digest := sha256.Sum256(fmt.Appendf(nil, "%#v", region))
-			limits = append(limits, sendLimit{string(digest[:]), region.Reverse()})
+			limits = append(limits, sendLimit{digestRegion(region), region.Reverse()})
 		}
 	}
 	if len(limits) > 0 {
 		sendLimits.Publish(c, namespace, limits)
 	}
 	return len(limits) > 0
+}
+
+func digestRegion(region reachability.Region) string {
+	return fmt.Sprintf("%x", sha256.Sum256(fmt.Appendf(nil, "%#v", region)))
 }
 
 // addOpenSender adds namespace to the group of its first limit that fits, or else to s.open. Senders often differ only in the labels
@@ -80,6 +83,9 @@ type senderFilter struct {
 	allowed   reachability.Region
 	// receiver is the pod that allowed is bound to, or nil.
 	receiver *corev1.Pod
+	// ports and portsKey are set by the first querySenders.
+	ports    reachability.Region
+	portsKey string
 	// allowedCost caches that of a pass over allowed.
 	allowedCost, spentCost int
 	// common maps the key of a limit to the result of intersectLimit. The receiver's labels are set with its first element.
