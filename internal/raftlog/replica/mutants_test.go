@@ -38,7 +38,7 @@ var mutants = []struct{ name, file, original, replacement string }{
 	{"recovery ends after a majority's loss", "recovery.go", "case s.hasUnacceptedLoss():", "case false:"},
 	{"losses are not counted", "../recovery/round.go", "len(damaged) >= getFatalLossCount(len(voters))", "false"},
 	{"a floor beyond every log is no loss", "../recovery/round.go", "len(voters) != 3 || len(damaged) == 0", "true"},
-	{"initial members have lost writes", "formation.go", "known[s.options.Name] != 0", "true"},
+	{"initial members have lost writes", "formation.go", "HasLostWrites = known[s.options.Name] != 0", "HasLostWrites = true"},
 	{"incarnation is sent before it is synced", "peer.go", " && s.unsyncedIncarnationCount == 0", ""},
 	{"round survives a fence", "recovery.go", "case s.round != nil:", "case false:"},
 	{"round accepts earlier answers", "round.go", "case received.RoundID != s.roundID:", "case false:"},
