@@ -2,6 +2,7 @@ package server
 
 import (
 	"fmt"
+	"net/http"
 	"strings"
 	"testing"
 	"time"
@@ -17,6 +18,17 @@ func waitForViewText(t *testing.T, s *testServer, path, expected string, headers
 		body = s.sendRequest("GET "+path, nil, headers...).body
 		require.Contains(c, body, expected)
 	}, time.Minute, 10*time.Millisecond)
+	return body
+}
+
+// waitForList returns the first reply to a GET of path that has status 200, since an error also lacks every item.
+func waitForList(t *testing.T, s *testServer, path string, headers ...string) (body string) {
+	t.Helper()
+	require.EventuallyWithT(t, func(c *assert.CollectT) {
+		actual := s.sendRequest("GET "+path, nil, headers...)
+		require.Equal(c, http.StatusOK, actual.code, actual.body)
+		body = actual.body
+	}, waitTimeout, pollInterval)
 	return body
 }
 
@@ -80,6 +92,6 @@ func TestLargeStormMatchesOnlyItsNodes(t *testing.T) {
 	}
 	for _, path := range []string{"/v1/incidents", "/v1/alerts", "/v1/findings"} {
 		waitForViewText(t, s, path+"?cluster=eu-1&node=n999", "node-overcommit")
-		require.NotContains(t, s.sendRequest("GET "+path+"?cluster=eu-1&node=healthy", nil).body, "node-overcommit")
+		require.NotContains(t, waitForList(t, s, path+"?cluster=eu-1&node=healthy"), "node-overcommit")
 	}
 }

@@ -271,11 +271,11 @@ func TestTenantAfterTheListedOnesSeesTheAlert(t *testing.T) {
 func TestTenantFiltersAreExactForAnAlertWithManyTenants(t *testing.T) {
 	f := startScopedFleet(t)
 	f.overcommitCrowdedNode(t)
-	for _, path := range []string{"GET /v1/alerts", "GET /v1/incidents", "GET /v1/findings", "GET /v1/fleet/alerts"} {
-		f.waitForReply(t, "acme", path+"?cluster=eu-2", "node-overcommit")
-		f.waitForReply(t, "admin", path+"?cluster=eu-2&tenant=acme", "node-overcommit")
-		require.NotContains(t, f.sendRequest("absent", path+"?cluster=eu-2").body, "node-overcommit", path)
-		require.NotContains(t, f.sendRequest("admin", path+"?cluster=eu-2&tenant=zeta").body, "node-overcommit", path)
+	for _, path := range []string{"/v1/alerts", "/v1/incidents", "/v1/findings", "/v1/fleet/alerts"} {
+		f.waitForReply(t, "acme", "GET "+path+"?cluster=eu-2", "node-overcommit")
+		f.waitForReply(t, "admin", "GET "+path+"?cluster=eu-2&tenant=acme", "node-overcommit")
+		require.NotContains(t, waitForList(t, f.cells[0], path+"?cluster=eu-2", "Authorization", "Bearer "+f.secrets["absent"]), "node-overcommit", path)
+		require.NotContains(t, waitForList(t, f.cells[0], path+"?cluster=eu-2&tenant=zeta", "Authorization", "Bearer "+f.secrets["admin"]), "node-overcommit", path)
 	}
 }
 
