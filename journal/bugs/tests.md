@@ -156,7 +156,27 @@ No limit, rate, fault duration or seed changed in `test/faults`, `test/simulatio
 the garbage collector's headroom has another formula; a lone stray action is retracted; `usage` reports silences, and it and `config test` exit with 3 for what they omit. The open bugs of own rules run at feature version 3.
 The patterns of the broken builds follow rewritten source lines.
 
-**Still weaker than before:** `TestAgentOfRelease020IsReplacedWithoutLoss` and its counterpart for 0.3.0 accept a takeover from a stalled agent that has logged a reload of any cause.
-The takeover is by design, and their checks of alerts and lost windows are unchanged. Requiring the cause of the reload was not tried.
+The two tests that replace a released agent then accepted a takeover after a reload of any cause. The next review has their present form.
+
+**Cost.** None: the product is unchanged.
+
+## Review of the tests that changed with the fixes of the known issues
+
+**Found by** a reader who had written none of the changes, and compared each changed test, oracle and script with its earlier form. No released fixture was regenerated, and no limit, workload or seed of a fault test changed.
+
+| Change | Judgement |
+|---|---|
+| `TestAgentOfRelease020IsReplacedWithoutLoss` | As strict as in release 0.3.0: an agent of 0.2.0 never logs the cause that excuses a takeover |
+| `TestAgentOfRelease030IsReplacedWithoutLoss` | Accepted, though looser than its first form. It permits a takeover from a stalled agent that has logged a reload for changed inputs, since the released binary sends nothing meanwhile. It does not check that the two coincide. |
+| The fault checker accepts `:at-TIME` in the key of a page | Documented behavior. TIME must equal `opened_at`, and all pages of an incident must now share one key. Only `TestOnlyAnActionThatMayBeResentHasATimedKey` checks which incidents get one. |
+| The model has wider rules for stray actions, roles and local volumes | Documented behavior, still compared exactly |
+| Lists of tenants and nodes are complete, a widened role alerts, and a KAI share without its label is only a finding | Documented behavior, with expectations that are as exact |
+| The policy oracles tolerate no alert for an open sender, and draw invalid policies | Stricter. Admin policies no longer meet the block `0.0.0.0/0` in the comparison with netpol-analyzer, which models it as only Cilium does. |
+| Two lines of `dialects.txt` have other policies | The former lines are in `feature-version-3.txt` |
+| Two new tests of filters required only that a reply lacks a rule's name | An error satisfied them. They now require status 200. |
+
+**Six mutants were outdated.** Five patterns no longer occurred exactly once, and one replacement did not compile, so `make simulation-mutants`, which CI does not run, would have failed. A test catches each of the six again. All other mutants and the broken builds match and compile; they were not run.
+
+**Repetition.** The new process tests passed 10 of 10 runs each at a load average above 100 on 32 cores. Those of `test/cells`, `test/e2e` and `internal/cell/server` also passed 8 to 15 runs each while their processes got SIGSTOP for up to 1.2 s.
 
 **Cost.** None: the product is unchanged.
