@@ -11,18 +11,18 @@ import (
 // ReadMovedEpochs implements node.Options.ReadMovedEpochs. Its result also has the other epochs of those owners.
 // It fails with ErrUnavailable unless all of them answer.
 func (v *View) ReadMovedEpochs(ctx context.Context, names []string) (map[string]api.ClusterStatus, error) {
-	index, namesByOwner := v.ownership.Index(), map[string][]string{}
+	index, owners := v.ownership.Index(), map[string]bool{}
 	for _, name := range names {
 		if owner := index.FindRoute(name).Cell; owner != "" && owner != v.ownership.cell && index.FindMove(name).Generation > 0 {
-			namesByOwner[owner] = append(namesByOwner[owner], name)
+			owners[owner] = true
 		}
 	}
 	epochs := map[string]api.ClusterStatus{}
-	for owner, moved := range namesByOwner {
+	for owner := range owners {
 		status, err := v.fetchReadyStatus(ctx, owner)
 		if err != nil {
-			//nolint:errorlint // The status code of the other cell is not that of this request.
-			return nil, fmt.Errorf("%w: cluster %s has moved to cell %s, which alone knows whether it has lost actions since: %v", ErrUnavailable, moved[0], owner, err)
+			// The caller's token can be limited, so this names no cluster, cell or node.
+			return nil, fmt.Errorf("%w: a cluster has moved to a cell that is not ready, and which alone knows whether it has lost actions; see 'plimsoll status --fleet'", ErrUnavailable)
 		}
 		for _, epoch := range status.Clusters {
 			epochs[epoch.Cluster] = epoch

@@ -54,4 +54,10 @@ func TestFormerCellReportsAGapThatIsFoundAfterAMove(t *testing.T) {
 	waitUntilCellsAreArchived(t, operator)
 	output := runCommand(t, former, 0, "holders", "--cluster=eu-lost", "--at", since.Format(time.RFC3339Nano), "--archive", archiveURL, "--timeline=europe", "--output=json")
 	require.Contains(t, output, `"uncertain":true`)
+
+	// A limited token gets this error too.
+	fleet.Cells[1].Kill()
+	_, err := operator.BuildReport(t.Context(), api.ReportQuery{Since: since})
+	require.ErrorContains(t, err, "a cluster has moved")
+	require.NotRegexp(t, "eu-|america", err.Error())
 }

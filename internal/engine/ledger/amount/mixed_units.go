@@ -1,9 +1,9 @@
 package amount
 
 import (
+	"hash/maphash"
 	"math/big"
 	"slices"
-	"strings"
 
 	"github.com/to-harbor/plimsoll/action"
 	"github.com/to-harbor/plimsoll/internal/engine/ledger/uint128"
@@ -60,13 +60,16 @@ func (s *UnitSums) IsAmbiguous(total, limit uint128.Value, limitUnit string) boo
 	})
 }
 
-// maxDetectedResources bounds the memory of a MixDetector.
-const maxDetectedResources = 1024
+// maxDetectedResources bounds the memory of a MixDetector to about 2 MiB. Kueue has a resource for each pair with a flavor.
+const maxDetectedResources = 1 << 16
+
+// A collision of two hashes can only make a MixDetector report a mix.
+var resourceSeed = maphash.MakeSeed()
 
 // MixDetector notices that definitions have stated different units for one resource. It never forgets, and is not stored, so it
 // may only decide whether to look at the present units.
 type MixDetector struct {
-	divisorsByResource map[string]int64
+	divisorsByResource map[uint64]int64
 	isMixed            bool
 }
 
@@ -76,16 +79,17 @@ func (d *MixDetector) IsMixed() bool { return d.isMixed }
 // Observe takes the units of a definition, and returns IsMixed.
 func (d *MixDetector) Observe(units action.Units) bool {
 	for _, unit := range units {
-		first, found := d.divisorsByResource[unit.Key]
+		resource := maphash.String(resourceSeed, unit.Key)
+		first, found := d.divisorsByResource[resource]
 		if d.isMixed = d.isMixed || found && first != GetDivisor(unit.Value) || len(d.divisorsByResource) == maxDetectedResources; d.isMixed {
 			d.divisorsByResource = nil
 			break
 		}
 		if d.divisorsByResource == nil {
-			d.divisorsByResource = map[string]int64{}
+			d.divisorsByResource = map[uint64]int64{}
 		}
 		if !found {
-			d.divisorsByResource[strings.Clone(unit.Key)] = GetDivisor(unit.Value)
+			d.divisorsByResource[resource] = GetDivisor(unit.Value)
 		}
 	}
 	return d.isMixed

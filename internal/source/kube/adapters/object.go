@@ -98,7 +98,7 @@ func trimPod(pod *corev1.Pod) *corev1.Pod {
 		trimmed.ManagedFields = append(trimmed.ManagedFields, metav1.ManagedFieldsEntry{Subresource: statusSubresource, FieldsV1: metav1.NewFieldsV1("{" + networkStatusField + "{}}")})
 	}
 	if hasKubeletsScheduledCondition(pod) {
-		trimmed.ManagedFields = append(trimmed.ManagedFields, metav1.ManagedFieldsEntry{Subresource: statusSubresource, FieldsV1: metav1.NewFieldsV1("{" + scheduledConditionField + "}," + startTimeField + "}")})
+		trimmed.ManagedFields = append(trimmed.ManagedFields, metav1.ManagedFieldsEntry{Manager: kubeletManager, Subresource: statusSubresource, FieldsV1: metav1.NewFieldsV1("{" + scheduledConditionField + "}," + startTimeField + "}")})
 	}
 	if _, isApplied := pod.Annotations[corev1.LastAppliedConfigAnnotation]; isApplied {
 		trimmed.Annotations = maps.Clone(pod.Annotations)

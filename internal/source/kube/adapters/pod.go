@@ -23,6 +23,8 @@ const rejectionPrefix = "OutOf"
 
 const resizeSubresource = "resize"
 
+const kubeletManager = "kubelet"
+
 // The keys in managedFields of whoever has added the condition PodScheduled, and of whoever has set status.startTime.
 const (
 	scheduledConditionField = `"k:{\"type\":\"PodScheduled\"}":{".":{}`
@@ -194,11 +196,11 @@ func hasScheduledCondition(pod *corev1.Pod) bool {
 	return slices.ContainsFunc(pod.Status.Conditions, func(condition corev1.PodCondition) bool { return condition.Type == corev1.PodScheduled })
 }
 
-// hasKubeletsScheduledCondition reports whether the manager of the start time of pod has added its condition PodScheduled, which
-// a binding would have done before.
+// hasKubeletsScheduledCondition reports whether the kubelet has added the condition PodScheduled of pod, which a binding would
+// have done before. A manager with another name can also be the scheduler's, as in a single binary.
 func hasKubeletsScheduledCondition(pod *corev1.Pod) bool {
 	return slices.ContainsFunc(pod.ManagedFields, func(entry metav1.ManagedFieldsEntry) bool {
-		return entry.Subresource == statusSubresource && entry.FieldsV1 != nil &&
+		return entry.Manager == kubeletManager && entry.Subresource == statusSubresource && entry.FieldsV1 != nil &&
 			bytes.Contains(entry.FieldsV1.GetRawBytes(), []byte(scheduledConditionField)) && bytes.Contains(entry.FieldsV1.GetRawBytes(), []byte(startTimeField))
 	}) && wasCreatedUnbound(pod)
 }
