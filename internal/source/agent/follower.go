@@ -58,6 +58,8 @@ type follower struct {
 	needsLostWindow bool
 	// isChainAbandoned reports that the next snapshot starts the epoch that follows a restore of the store.
 	isChainAbandoned bool
+	// restoreDetectionRevision is the store's revision when a standby detected that restore, or 0. It is reset once a state is loaded.
+	restoreDetectionRevision int64
 }
 
 // startFollower returns a running follower that continues after the last chunk of queue.
@@ -138,6 +140,7 @@ func (f *follower) followSource(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	f.restoreDetectionRevision = 0
 	f.options.Logger.Info("following the cluster", "cluster", f.cursor.Cluster, "revision", f.cursor.Revision)
 	return state.FollowCommits(ctx, commitReceiver{ctx, f, state})
 }

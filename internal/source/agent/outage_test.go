@@ -161,3 +161,28 @@ func TestStandbyBuffersTheCommitsAfterARestoreDuringAnOutage(t *testing.T) {
 		})
 	}
 }
+
+func TestStandbyStartsEpochAtTheRevisionAtWhichItDetectedTheRestore(t *testing.T) {
+	for _, doesHolderSurvive := range []bool{false, true} {
+		t.Run(fmt.Sprint("doesHolderSurvive=", doesHolderSurvive), func(t *testing.T) {
+			runFixture(t, func(t *testing.T, f *fixture) {
+				holder, standby := f.startAgent(), f.startAgent()
+				backupRevision := f.requireCurrent(testCluster, 1, 0).CheckedVersion
+				f.store.CommitUnfollowed(10_000)
+				f.requireCurrent(testCluster, 1, 0)
+				holder.isDisconnected.Store(true)
+				standby.isDisconnected.Store(true)
+				f.store.RestoreBackup(backupRevision)
+				// The first violation precedes the end of outageTimeout, before which the standby takes no snapshot.
+				time.Sleep(outageTimeout / 2)
+				f.committed = nil
+				expectedAlerts := f.commitOvercommitsDuringOutage()
+				standby.isDisconnected.Store(false)
+				time.Sleep(2 * takeoverTimeout)
+				holder.isDisconnected.Store(!doesHolderSurvive)
+				f.commitNodes(2, convergenceTime)
+				require.Equal(t, expectedAlerts, f.getRecord(testCluster+"@2").listAlertVersions())
+			})
+		})
+	}
+}

@@ -71,10 +71,16 @@ func (a *cellAgent) waitUntilRecordingIsObsolete(ctx context.Context) {
 	})
 }
 
-// loadState returns the state at revision, from the recording if the store no longer has it. It releases the previous state.
-func (f *follower) loadState(ctx context.Context, connection stream.Connection, revision int64) (stream.State, error) {
+// replaceStateContext releases the previous state, and returns the context for the next one.
+func (f *follower) replaceStateContext(ctx context.Context) context.Context {
 	f.releaseState()
 	ctx, f.releaseState = context.WithCancel(ctx)
+	return ctx
+}
+
+// loadState returns the state at revision, from the recording if the store no longer has it. It releases the previous state.
+func (f *follower) loadState(ctx context.Context, connection stream.Connection, revision int64) (stream.State, error) {
+	ctx = f.replaceStateContext(ctx)
 	state, err := connection.LoadState(ctx, revision, f.cursor.History)
 	if errors.Is(err, stream.ErrHistoryLost) && f.isRecorded(revision) {
 		f.options.Logger.Info("reading the recorded commits", "revision", revision)
@@ -101,6 +107,12 @@ func (f *follower) loadStateAfterLostWindow(ctx context.Context, connection stre
 	revision, err := f.waitForUnusedRevision(ctx)
 	if err != nil {
 		return nil, 0, err
+	}
+	if detected := f.restoreDetectionRevision; f.isChainAbandoned && detected > 0 && detected < revision {
+		// The recording is not read, because it can have this revision of the abandoned history.
+		if state, err := connection.LoadState(f.replaceStateContext(ctx), detected, f.cursor.History); !errors.Is(err, stream.ErrHistoryLost) {
+			return state, detected, err
+		}
 	}
 	if mayHaveHistory && earliestRevision < revision {
 		if state, err := f.loadState(ctx, connection, earliestRevision); !errors.Is(err, stream.ErrHistoryLost) {

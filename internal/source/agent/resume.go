@@ -241,6 +241,14 @@ func (f *follower) appendMappedSnapshot(ctx context.Context, connection stream.C
 
 // abandonChain starts the next epoch, because the store reuses its versions.
 func (f *follower) abandonChain(ctx context.Context, evidence string) error {
+	if !f.isPromoted && f.restoreDetectionRevision == 0 {
+		// The snapshot must precede the commits that the store makes while a standby waits for its permission.
+		revision, err := f.options.Source.ReadRevision(ctx)
+		if err != nil {
+			return err
+		}
+		f.restoreDetectionRevision = revision
+	}
 	err := f.waitForSnapshotPermission(ctx, obstacleRestore)
 	if err == nil {
 		f.isChainAbandoned = true
