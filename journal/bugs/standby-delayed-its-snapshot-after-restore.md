@@ -15,6 +15,6 @@ The tester's script gives 12 of 12 alerts in 2 of 2 runs with the API server sou
 
 **What remains.** An epoch starts where its agent has confirmed the restore, and earlier commits are in its first lost window. One of the two failed runs kept its logs:
 the discovery of both agents had timed out against the restarting API server, so both confirmed the restore at revision 213, and neither had the three commits.
-By reading, a standby that alone confirms it late and reconnects first still replaces the holder's earlier snapshot.
+A standby that alone confirms it late and reconnects first still replaces the holder's earlier snapshot: `TestOpenBugLateStandbyReplacesTheEpochOfARestore`. That takes an offer of the lease which compares the two revisions.
 
 **Cost.** One read of the revision in each standby for each restore.

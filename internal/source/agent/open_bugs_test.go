@@ -84,3 +84,34 @@ func TestOpenBugChangedMappingLosesCommitsFromEpoch32(t *testing.T) {
 	})
 	t.Skip("expected failure: the first commit is in a lost window")
 }
+
+// TestOpenBugLateStandbyReplacesTheEpochOfARestore is an expected failure. The standby reaches the restored store after the holder,
+// and the cell before it.
+func TestOpenBugLateStandbyReplacesTheEpochOfARestore(t *testing.T) {
+	runFixture(t, func(t *testing.T, f *fixture) {
+		holder := f.startAgent()
+		backupRevision := f.requireCurrent(testCluster, 1, 0).CheckedVersion
+		source := &unreachableSource{Source: f.store}
+		f.source.Store = source
+		standby := f.startAgent()
+		f.store.CommitUnfollowed(10_000)
+		f.requireCurrent(testCluster, 1, 0)
+		holder.isDisconnected.Store(true)
+		standby.isDisconnected.Store(true)
+		source.isUnreachable.Store(true)
+		time.Sleep(retryInterval)
+		f.store.RestoreBackup(backupRevision)
+		time.Sleep(outageTimeout)
+		f.committed = nil
+		f.commitOvercommit()
+		source.isUnreachable.Store(false)
+		time.Sleep(outageTimeout)
+		laterAlerts := []int64{f.commitOvercommit()}
+		standby.isDisconnected.Store(false)
+		time.Sleep(2 * takeoverTimeout)
+		holder.isDisconnected.Store(false)
+		f.commitNodes(2, convergenceTime)
+		require.Equal(t, laterAlerts, f.getRecord(testCluster+"@2").listAlertVersions(), "the bug is fixed")
+	})
+	t.Skip("expected failure: the first commit is in a lost window")
+}
