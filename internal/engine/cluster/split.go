@@ -13,10 +13,40 @@ const (
 	maxStepWeight = 512 << 10
 	// evidenceWeight is of the order of the largest item of evidence.
 	evidenceWeight = 8 << 10
+	// repeatedNameDivisor reduces the weight of a name that the result does not store again. It bounds the ratio of the
+	// lists' expanded size to their weight.
+	repeatedNameDivisor = 32
 )
 
-func weighConditions(evidence []api.Evidence, omitted []api.OmittedEvidence, tenants []string, hasBreachTenants bool) int {
-	weight := len(evidence)*evidenceWeight + measureStrings(tenants...)
+// previousTenants has the last list of tenants in a step for each first condition of an alert or an activation.
+type previousTenants map[api.ConditionKey][]string
+
+// weighTenants returns the weight of the sorted tenants, and records them for key. The binary form stores a list as its
+// difference from the previous one with that key.
+func (p previousTenants) weighTenants(key api.ConditionKey, tenants []string) (weight int) {
+	previous := p[key]
+	p[key] = tenants
+	for _, name := range tenants {
+		for len(previous) > 0 && previous[0] != name && previous[0] < name {
+			previous = previous[1:]
+		}
+		if len(previous) > 0 && previous[0] == name {
+			weight += 1 + len(name)/repeatedNameDivisor
+			previous = previous[1:]
+		} else {
+			weight += measureStrings(name)
+		}
+	}
+	return weight
+}
+
+func (p previousTenants) weighConditions(evidence []api.Evidence, omitted []api.OmittedEvidence, tenants []string, hasBreachTenants bool) int {
+	weight := len(evidence) * evidenceWeight
+	if hasBreachTenants && len(tenants) >= api.MaxAlertTenants && len(evidence) > 0 && evidence[0].Condition != "" {
+		weight += p.weighTenants(evidence[0].Condition, tenants)
+	} else {
+		weight += measureStrings(tenants...)
+	}
 	if !hasBreachTenants {
 		return weight
 	}
@@ -36,6 +66,7 @@ func (o *Outcome) splitHead(hasBreachTenants bool) (head Outcome, isSplit bool) 
 	for index := range o.Epochs {
 		epoch := &o.Epochs[index]
 		alerts, activations := epoch.Alerts, epoch.Activations
+		alertTenants, activationTenants := previousTenants{}, previousTenants{}
 		var lastVersion int64
 		for len(alerts)+len(activations) > 0 {
 			isAlertNext := len(activations) == 0 || len(alerts) > 0 && alerts[0].Version <= activations[0].Version
@@ -43,11 +74,11 @@ func (o *Outcome) splitHead(hasBreachTenants bool) (head Outcome, isSplit bool) 
 			previousWeight := weight
 			if isAlertNext {
 				version = alerts[0].Version
-				weight += weighConditions(alerts[0].Evidence, alerts[0].OmittedEvidence, alerts[0].Tenants, hasBreachTenants)
+				weight += alertTenants.weighConditions(alerts[0].Evidence, alerts[0].OmittedEvidence, alerts[0].Tenants, hasBreachTenants)
 				alerts = alerts[1:]
 			} else {
 				version = activations[0].Version
-				weight += weighConditions(activations[0].Evidence, activations[0].OmittedEvidence, activations[0].Tenants, hasBreachTenants)
+				weight += activationTenants.weighConditions(activations[0].Evidence, activations[0].OmittedEvidence, activations[0].Tenants, hasBreachTenants)
 				activations = activations[1:]
 			}
 			if previousWeight >= maxStepWeight && lastVersion != 0 && version > lastVersion {

@@ -2,7 +2,7 @@ package report
 
 import (
 	"slices"
-	"strings"
+	"unicode/utf8"
 
 	"github.com/to-harbor/plimsoll/api"
 )
@@ -11,12 +11,19 @@ import (
 // of the control log, which has at most 2 MiB, and can have 512 KiB of other alerts.
 const maxListBytes = 1 << 20
 
+const delimiterBytes, escapeBytes = len(`"",`), len(`\u0000`)
+
+// isEscaped marks the printable ASCII characters that JSON escapes.
+var isEscaped = [utf8.RuneSelf]bool{'"': true, '\\': true, '<': true, '>': true, '&': true}
+
+// countMaxJSONBytes returns at least countJSONBytes(name), without reading name.
+func countMaxJSONBytes(name string) int { return delimiterBytes + escapeBytes*len(name) }
+
 // countJSONBytes returns at least the size of name in a JSON array.
 func countJSONBytes(name string) int {
-	const delimiterBytes, escapeBytes = len(`"",`), len(`\u0000`)
 	byteCount := delimiterBytes + len(name)
 	for _, character := range name {
-		if character < ' ' || strings.ContainsRune("\"\\<>&\u2028\u2029\ufffd", character) {
+		if character < ' ' || int(character) < len(isEscaped) && isEscaped[character] || character == '\u2028' || character == '\u2029' || character == '\ufffd' {
 			byteCount += escapeBytes - 1
 		}
 	}
@@ -36,17 +43,25 @@ func (a *Activation) visitLists(visit func(list *[]string, truncatedLength int))
 	}
 }
 
-// boundLists sets a.HasCompleteLists if it has a long list. It truncates those instead without allowsLongLists, or
-// beyond maxListBytes.
-func (a *Activation) boundLists(allowsLongLists bool) {
-	byteCount := 0
+// measureLongLists returns the sum of countBytes over the names of the lists that have at least their truncated length.
+func (a *Activation) measureLongLists(countBytes func(name string) int) (byteCount int) {
 	a.visitLists(func(list *[]string, truncatedLength int) {
 		if len(*list) >= truncatedLength {
 			for _, name := range *list {
-				byteCount += countJSONBytes(name)
+				byteCount += countBytes(name)
 			}
 		}
 	})
+	return byteCount
+}
+
+// boundLists sets a.HasCompleteLists if it has a long list. It truncates those instead without allowsLongLists, or
+// beyond maxListBytes.
+func (a *Activation) boundLists(allowsLongLists bool) {
+	byteCount := a.measureLongLists(countMaxJSONBytes)
+	if allowsLongLists && byteCount > maxListBytes {
+		byteCount = a.measureLongLists(countJSONBytes)
+	}
 	if a.HasCompleteLists = allowsLongLists && byteCount > 0 && byteCount <= maxListBytes; a.HasCompleteLists || byteCount == 0 {
 		return
 	}
