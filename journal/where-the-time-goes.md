@@ -220,6 +220,17 @@ The leader took 27 µs for an action instead of 34. The p99 was 265 ms in the la
 **10,000 agents did not gain.** Against the nodes of release 0.3.0, with the same client, the p99 was higher in all three pairs, and 4.2 s with the leader killed. The cause of that difference was not traced.
 The collector's smaller headroom is a suspect, since it also took 1 GiB off the peak. The leader's cost for a batch, and the second encoding of each action, are unchanged.
 
+## The cost of the fixes to checks, history and tenant lists, at ae71223f
+
+84b8c6cf and ae71223f alternated, with seeds 51 to 53, and every run was verified. The host withheld up to 11 s of CPU time from a reference run, and 18 to 106 s from a bad release, so the latencies show no difference.
+
+| | 84b8c6cf | ae71223f |
+|---|---|---|
+| `reference`: p99, ms | 21.0, 17.8, 16.9 | 16.3, 16.0, 15.8 |
+| Its CPU time for an action, µs | 69.7, 69.7, 65.9 | 65.8, 75.6, 67.5 |
+| `bad-release`: p99, ms | 249, 227, 115 | 244, 145, 125 |
+| Its CPU time for an action, µs | 40.8, 41.0, 40.9 | 40.8, 43.7, 42.2 |
+
 ## NATS JetStream as a peer
 
 `bench/jetstream` sends the same batches through three servers. [The results](studies/earlier-figures.md#compared-with-nats-jetstream) are from the same machine, alternated with dc56bba6.
