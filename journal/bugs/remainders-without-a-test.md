@@ -14,7 +14,17 @@ These are what the fixes of feature version 4 left, as their authors reported it
 | Catch-up | From reading: a node whose leader has truncated the entries that it needs copies a checkpoint, whatever history its peers have. |
 
 At a load average of 150, two fault scenarios reached their timeouts in one run, and passed on a less loaded machine. `LiveDamage` was reading the verdicts of a restored node. `LostHistory` found no moment without a gap, although its clusters advanced.
-`RollingUpgrade` failed once without `-short` at such a load, and its output was not kept.
+`RollingUpgrade` failed once without `-short` at such a load, and its output was not kept. On an idle machine, it and 19 other scenarios of three nodes passed with their time limits at 84b8c6cf.
 
 Two observations have no cause yet. `TestNewClustersGoToTheirPinOrTheLeastLoadedCell` failed once at a load average above 150, and then passed 45 runs.
 In a 20-minute mix of loads with 23 node faults, one alert of the quiet cluster took 32 s.
+
+These were each seen once, or only read, and have no reproduction yet:
+
+- In a fleet with random faults, one breach of 89 paged twice in Alertmanager.
+- Binds on unpublished nodes, mixed with removals, were admitted beyond `limits.ledger_bytes`. The ledger stopped, and acknowledged removals got no verdict.
+- Retracting several stray versions lowered `unchecked_up_to_version` below acknowledged ones.
+- A cell at 98% of its CPU time moved no cluster for about 35 s.
+- `remediate` took over 60 s for 22,000 conditions.
+- With 20 requests in flight and no API Priority and Fairness, the agent's discovery drew 80 to 140 replies with 429, against 8 before it probed all kinds at once.
+- A refused cluster may block the resending of kept batches beyond 4 MiB.
