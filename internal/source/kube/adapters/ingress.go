@@ -91,6 +91,11 @@ func listIngressPaths(c *Context, class ingressClass, rule *networkingv1.Ingress
 			paths = append(paths, newPathMatch(path.Path, pathPrefix))
 		default:
 			paths = append(paths, listSpecificMatches(c, class, rule.Host, path.Path)...)
+			continue
+		}
+		// ingress-nginx reads a path of any type as a regular expression if its hostname is in patternHostnames.
+		if strings.Contains(class.controller, "nginx") {
+			paths = append(paths, listSpecificMatches(c, class, rule.Host, path.Path)[1:]...)
 		}
 	}
 	return paths

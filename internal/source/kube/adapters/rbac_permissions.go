@@ -113,6 +113,10 @@ func (t *permissionTable) isFull() bool {
 func (t *permissionTable) addAccess(access resourceAccess, verbs []string) {
 	plural, subresource, hasSubresource := strings.Cut(access.resource, "/")
 	subresource = formatLiteralField(subresource)
+	// "secrets/" and "secrets/-" grant nothing, so their field must differ from that of "secrets".
+	if hasSubresource && subresource == "-" {
+		subresource = "%2D"
+	}
 	if !hasSubresource && plural == rbacv1.ResourceAll {
 		subresource = "*"
 	}
