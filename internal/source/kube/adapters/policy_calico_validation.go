@@ -76,8 +76,9 @@ func encloseCalicoSelector(expression string, isJoined bool) string {
 func (p *calicoPolicy) isValid(c *Context) bool {
 	spec := &p.Spec
 	isUsed := func(expression string) bool { return expression != "" && isValidCalicoSelector(c, expression) }
-	isJoined := p.Namespace != "" || isUsed(spec.NamespaceSelector) || isUsed(spec.ServiceAccountSelector)
-	return isValidCalicoSelector(c, encloseCalicoSelector(spec.Selector, isJoined)) &&
+	// Felix joins the selector first with that of the namespaces and then with that of the service accounts, and encloses it each time.
+	selector := encloseCalicoSelector(spec.Selector, p.Namespace != "" || isUsed(spec.NamespaceSelector))
+	return isValidCalicoSelector(c, encloseCalicoSelector(selector, isUsed(spec.ServiceAccountSelector))) &&
 		(len(spec.PerformanceHints) == 0 || slices.Equal(spec.PerformanceHints, []string{"AssumeNeededOnEveryNode"})) &&
 		areAllValid(slices.Concat(spec.Ingress, spec.Egress), func(rule calicoRule) bool { return rule.isValid(c, p.Namespace) })
 }

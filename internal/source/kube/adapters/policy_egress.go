@@ -163,7 +163,9 @@ func answerSenderQuery(c *Context, query senderQuery) {
 			continue
 		}
 		for _, namespace := range senders.List(c, key) {
-			switch isConfined := namespace.isConfined || namespace.isNetworkUnknown && query.needsNetwork; {
+			// A limited sender that needsPods omits counts as confined. Otherwise the selector would stand for it, without its limits.
+			isOmitted := query.needsPods && !namespace.hasPods && len(namespace.limits) > 0
+			switch isConfined := namespace.isConfined || isOmitted || namespace.isNetworkUnknown && query.needsNetwork; {
 			case isConfined && len(summary.confinedTenants) < 2 && isSelected(namespace.tenantNamespace):
 				addTenant(&summary.confinedTenants, namespace.tenant)
 			case !isConfined && (namespace.hasPods || !query.needsPods) && len(summary.open) <= maxOpenSenders && isSelected(namespace.tenantNamespace):
