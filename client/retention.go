@@ -10,7 +10,6 @@ import (
 	"sync"
 	"time"
 
-	"github.com/to-harbor/plimsoll/action"
 	"github.com/to-harbor/plimsoll/api"
 	"github.com/to-harbor/plimsoll/internal/fleet/cellmap"
 	"github.com/to-harbor/plimsoll/internal/fleet/membership"
@@ -25,9 +24,6 @@ const (
 	confirmationAge = 250 * time.Millisecond
 	// maxKeptAge ends the wait for a cell that an unrelated one has replaced for good.
 	maxKeptAge = 24 * time.Hour
-	// resendBytes is the size of the batches that are decoded and sent again at a time.
-	resendBytes   = 4 << 20
-	resendTimeout = time.Minute
 )
 
 // keptBatch is acknowledged, but may not be in the cell's archive yet.
@@ -40,6 +36,8 @@ type keptBatch struct {
 	pending uint64
 	// splitRoutes is the last cell map by which all clusters of the batch have one route, or nil. keptQueue.splitting guards it.
 	splitRoutes *cellmap.Index
+	// partlyResentAt is when the batch was last sent again without its refused clusters. retention.mutex guards it.
+	partlyResentAt time.Time
 }
 
 func (b *keptBatch) getWeight() int { return cap(b.Body) + keptBatchOverheadBytes }
@@ -351,36 +349,4 @@ func (c *Client) applyWatermark(ctx context.Context, pool *nodePool, queue *kept
 		defer c.retention.mutex.Unlock()
 		kept.grant, kept.pending = grant, 0
 	})
-}
-
-// resendBatches sends batches in their order, and calls finish for each that is acknowledged or refused for good. After
-// any other failure it leaves the rest to the next call, and reports false.
-func (c *Client) resendBatches(ctx context.Context, batches []*keptBatch, finish func(*keptBatch)) bool {
-	for maxBytes := resendBytes; len(batches) > 0; {
-		var actions []action.Action
-		count := 0
-		for byteCount := 0; count < len(batches) && (count == 0 || byteCount < maxBytes); count++ {
-			decoded, _ := batches[count].decodeActions() // The cell has parsed the same bytes.
-			actions, byteCount = append(actions, decoded...), byteCount+len(batches[count].Body)
-		}
-		// An old heartbeat would make its cluster read as current. An acknowledged action needs no lease.
-		actions = slices.DeleteFunc(actions, func(kept action.Action) bool { return kept.IsHeartbeat() })
-		sendContext, cancel := context.WithTimeout(ctx, resendTimeout)
-		err := c.Send(sendContext, actions)
-		cancel()
-		switch {
-		case err != nil && (IsRetryable(err) || GetStatusCode(err) == http.StatusUnauthorized):
-			return false
-		case err != nil && count > 1:
-			maxBytes = 0 // One refused batch must not take others with it.
-			continue
-		case err != nil:
-			c.options.Logger.Warn("the cell refuses actions that its predecessor has acknowledged", "error", err)
-		}
-		for _, kept := range batches[:count] {
-			finish(kept)
-		}
-		batches = batches[count:]
-	}
-	return true
 }

@@ -26,6 +26,8 @@ type archivingCell struct {
 	watermark api.Watermark
 	// versions has what the present instance has received, a heartbeat as 0.
 	versions []int64
+	// isRefused, unless it is nil, selects the requests that get 429 for the cluster "full".
+	isRefused func([]action.Action) bool
 }
 
 func startArchivingCell(t *testing.T, bufferBytes int) *archivingCell {
@@ -52,6 +54,10 @@ func (c *archivingCell) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		actions, _ := action.ParseBinary(body)
 		if slices.ContainsFunc(actions, func(received action.Action) bool { return received.Cluster == "deleted" && c.watermark.Pending > 100 }) {
 			w.WriteHeader(http.StatusBadRequest)
+			return
+		}
+		if c.isRefused != nil && c.isRefused(actions) {
+			writeReply(w, http.StatusTooManyRequests, api.Error{RefusedClusters: []string{"full"}})
 			return
 		}
 		for _, received := range actions {

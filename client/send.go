@@ -87,7 +87,7 @@ func (c *Client) SendBatch(ctx context.Context, batch Batch) error {
 	startTime := time.Now()
 	for redirectCount := 0; ; redirectCount++ {
 		err := c.postAfterResend(ctx, batch)
-		if refusal, isRefused := errors.AsType[*lastingRefusalError](err); isRefused {
+		if refusal, isRefused := errors.AsType[*lastingRefusalError](err); isRefused && ctx.Value(endsAtRefusalKey{}) == nil {
 			return c.sendRefusedBatch(ctx, batch, refusal.names)
 		}
 		redirect := findRedirect(err)

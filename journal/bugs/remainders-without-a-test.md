@@ -21,10 +21,6 @@ In a 20-minute mix of loads with 23 node faults, one alert of the quiet cluster 
 
 These were each seen once, or only read, and have no reproduction yet:
 
-- In a fleet with random faults, one breach of 89 paged twice in Alertmanager.
-- Binds on unpublished nodes, mixed with removals, were admitted beyond `limits.ledger_bytes`. The ledger stopped, and acknowledged removals got no verdict.
-- Retracting several stray versions lowered `unchecked_up_to_version` below acknowledged ones.
 - A cell at 98% of its CPU time moved no cluster for about 35 s.
 - `remediate` took over 60 s for 22,000 conditions.
 - With 20 requests in flight and no API Priority and Fairness, the agent's discovery drew 80 to 140 replies with 429, against 8 before it probed all kinds at once.
-- A refused cluster may block the resending of kept batches beyond 4 MiB.
