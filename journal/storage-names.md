@@ -12,7 +12,7 @@ A volume now holds each name that reaches its storage. The ledger already merges
 | The ledger reads `local/*/PATH` as every node | Chosen for a volume without an affinity. A second tree, ordered by path, visits only the volumes that overlap. |
 | A volume holds each node that its selector matches | Landed and replaced. With 1,000 volumes on a pool of 40, each new node restated 50,000 holds, and 20 of them delayed a page by 7.8 s. A node of another pool that reused a name paged falsely. |
 | The pods of such a volume hold their nodes | The history grows with every node that an autoscaler has ever added. |
-| It holds its affinity, and one node for each live volume that overlaps it there | Chosen for selectors of up to 64 nodes, beyond which it is a coverage gap. It misses a deleted volume of another affinity, which is a known issue. |
+| It holds its affinity, and the common nodes or the pair of affinities for each live volume that overlaps it | Chosen for selectors of up to 64 nodes, beyond which it is a coverage gap. It misses a deleted volume of another affinity, which is a known issue. |
 
 **iSCSI.** An IQN should be unique, but servers that were set up from one example share theirs. Two volumes with one IQN and LUN and no common portal therefore fit both one server with two addresses and two servers. That is a coverage gap.
 

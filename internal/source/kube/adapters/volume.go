@@ -41,7 +41,7 @@ func adaptVolume(c *Context, volume *corev1.PersistentVolume) {
 	}
 	if claim := volume.Spec.ClaimRef; claim != nil && claim.UID != "" {
 		claimedStorage.Publish(c, string(claim.UID), boundStorage{
-			storage: storage{names: stored.names, nodePath: stored.nodePath}, isShared: hold.Shared,
+			storage: storage{names: stored.names, nodePath: stored.nodePath, affinityNames: stored.affinityNames, affinity: stored.affinity}, isShared: hold.Shared,
 			isWriteProtected: hasReadOnlyOption || isMountedReadOnlyByDriver(volume),
 		})
 	}

@@ -37,8 +37,12 @@ type storage struct {
 	// formerNames are those of release 0.3.0, and held only for reading. So they meet the writers that the ledger has under
 	// them, are erased with the volume, and make no conflict between two volumes that only share one of them.
 	formerNames []string
-	// nodePath is set if names has one name for each of several nodes.
+	// nodePath is set if names has one name for each of several nodes, or has affinityNames.
 	nodePath string
+	// affinityNames are those of names that stand for a label affinity or a pair of them, and not for one node.
+	affinityNames []string
+	// affinity is the key of that label affinity in volumeAffinities.
+	affinity string
 }
 
 // listHolds returns a copy of hold for subPath under each name.

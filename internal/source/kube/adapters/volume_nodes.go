@@ -125,16 +125,21 @@ func findLocalStorage(c *Context, volume *corev1.PersistentVolume, nodePath stri
 	publishCommonNodes(c, listOverlaps(c, sets.List(scopes)), nodePath)
 	if len(selectingTerms) > 0 {
 		key := hashRecord(selectingTerms)
+		found.affinity = key
 		volumeAffinities.Publish(c, key, selectingTerms)
-		scopes.Insert("affinity:" + key).Insert(listCommonNodes(c, key, nodePath)...)
+		scopes.Insert(affinityScopePrefix + key).Insert(listCommonNodes(c, key, nodePath)...)
 		if wideAffinities.Has(c, key) {
 			c.AddObjectGap("local and hostPath volumes whose affinity selects over 64 nodes are compared only with those that have the same affinity or none")
 		}
 	}
 	for _, scope := range sets.List(scopes) {
-		found.names = append(found.names, action.FormatLocalVolume(scope, nodePath))
+		name := action.FormatLocalVolume(scope, nodePath)
+		found.names = append(found.names, name)
+		if strings.HasPrefix(scope, affinityScopePrefix) {
+			found.affinityNames = append(found.affinityNames, name)
+		}
 	}
-	if len(found.names) > 1 && len(selectingTerms) == 0 {
+	if len(found.names) > 1 || len(selectingTerms) > 0 {
 		found.nodePath = nodePath
 	}
 	return found
@@ -168,11 +173,23 @@ func findHostname(c *Context, nodeName string) string {
 
 // selectNode returns the part of s that a pod on nodeName reaches.
 func (s storage) selectNode(c *Context, nodeName string) storage {
-	if s.nodePath != "" {
-		c.ChargeWork(len(s.names))
+	if s.nodePath == "" {
+		return s
+	}
+	c.ChargeWork(len(s.names))
+	hostname := findHostname(c, nodeName)
+	if s.affinity != "" {
+		mountedAffinities.Publish(c, s.affinity+"/"+hostname, affinityOverlap{s.affinity, hostname})
+	}
+	name := action.FormatLocalVolume(hostname, s.nodePath)
+	switch {
+	case slices.Contains(s.names, name):
+		s.names = append([]string{name}, s.affinityNames...)
+	case len(s.affinityNames) > 0:
+		s.names = s.affinityNames
+	default:
 		// The node's labels may have changed under the pod.
-		index := max(0, slices.Index(s.names, action.FormatLocalVolume(findHostname(c, nodeName), s.nodePath)))
-		s.names = s.names[index : index+1]
+		s.names = s.names[:1]
 	}
 	return s
 }
